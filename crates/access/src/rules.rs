@@ -35,7 +35,8 @@ pub fn parse_rules(text: &RawValue) -> Result<Records<PrefixRules>, AccessError>
     rules.filter(|rules| rules.values().all(PrefixRules::is_valid)).ok_or(AccessError::Invalid("a rule is malformed"))
 }
 
-fn portable(table: Records<PrefixRules>) -> Records<PrefixRules> {
+/// For a cluster whose values have no serials from this one.
+pub fn portable(table: Records<PrefixRules>) -> Records<PrefixRules> {
     table.into_iter().map(|(prefix, rules)| (prefix, rules.portable())).collect()
 }
 

@@ -150,6 +150,9 @@ pub struct Record {
     /// A batch may have moved or copied it here. This is its checksum, or empty if that is unknown. It comes as `mirrored` does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moved: Option<String>,
+    /// That of the latest rule of expiry that was there when it was written. It comes as `id` does, from release 0.7.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule_serial: Option<u64>,
     /// For a kept version: when it was overwritten or deleted, in RFC 3339.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced: Option<String>,
@@ -235,6 +238,9 @@ pub struct Registries {
     /// From format 5, those for versions and expiry, by their prefixes.
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub rules: std::collections::BTreeMap<String, oncekv_types::PrefixRules>,
+    /// From format 7, the rules have their serials, and no rule or value has had a greater one than this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serial_floor: Option<u64>,
     /// `recover` may have brought old ones back, and no admin has confirmed them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unconfirmed_rules: bool,

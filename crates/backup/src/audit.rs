@@ -63,7 +63,7 @@ impl<'a> Audit<'a> {
     fn pass_over(&mut self, end: Option<&str>) -> Result<()> {
         while let Some(line) = self.listed.next_before(end)? {
             let is_in = |walk: &mut Walk| anyhow::Ok(walk.version_of(&line.key)? == line.version);
-            let key = if line.is_kept { &line.own_key() } else { &line.key };
+            let key = line.client_key();
             let counts = key.starts_with(self.prefix) && self.last.as_mut().map_or(Ok(true), is_in)?;
             ensure!(
                 !counts || self.before.as_mut().map_or(Ok(false), is_in)?,

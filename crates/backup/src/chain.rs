@@ -26,8 +26,9 @@ pub struct Place {
 pub fn listing<'a>(backups: &'a [Backup], span: &Span) -> Lines<'a> {
     let Some((last, before)) = backups.split_last() else { return Box::new(std::iter::empty()) };
     let of_archive = move |(archive, part): (usize, Span)| match last.listed(archive) {
-        Listed::Changes if !before.is_empty() => Ok(overlay(listing(before, &part), last.lines(archive, part)?)),
-        Listed::All | Listed::AllButDeletes | Listed::Changes => last.lines(archive, part),
+        _ if before.is_empty() => Ok(Box::new(last.lines(archive, part)?.map_ok(Line::unchanged)) as Lines),
+        Listed::Changes => Ok(overlay(listing(before, &part), last.lines(archive, part)?)),
+        Listed::All | Listed::AllButDeletes => last.lines(archive, part),
     };
     Box::new(last.archives_within(span).into_iter().map(of_archive).flatten_ok().map(Result::flatten))
 }
@@ -39,8 +40,9 @@ pub fn still_needed<'a>(backups: &'a [Backup], span: &Span) -> Result<Walk<'a>> 
 }
 
 impl Chain {
-    pub fn open(locations: &[PathBuf], settings: Settings) -> Result<Self> {
-        let purpose = if locations.len() == 1 { Use::Values } else { Use::Both };
+    /// A lone full backup's listing is read only if it is needed.
+    pub fn open(locations: &[PathBuf], settings: Settings, needs_listing: bool) -> Result<Self> {
+        let purpose = if locations.len() == 1 && !needs_listing { Use::Values } else { Use::Both };
         let backups =
             locations.iter().map(|location| Backup::open(location, purpose, settings)).collect::<Result<Vec<_>>>()?;
         for [earlier, later] in backups.array_windows() {
@@ -102,10 +104,11 @@ impl Chain {
         }
         let mut needed = still_needed(&self.0[place.backup..], self.span(place))?;
         let mut kept = self.last().walk_versions(self.span(place))?;
-        backup.each_value(place.archive, |saved, value| {
-            let listed =
-                saved.kept_name().map_or_else(|| needed.version_of(&saved.key), |name| kept.version_of(&name))?;
-            if listed.as_ref() == Some(&saved.version) { each(saved, value) } else { Ok(()) }
+        backup.each_value(place.archive, |mut saved, value| {
+            let listed = saved.kept_name().map_or_else(|| needed.line_of(&saved.key), |name| kept.line_of(&name))?;
+            let Some(line) = listed.filter(|line| line.version.as_ref() == Some(&saved.version)) else { return Ok(()) };
+            line.amend(&mut saved);
+            each(saved, value)
         })
     }
 
@@ -157,7 +160,7 @@ impl Chain {
         Ok(())
     }
 
-    pub fn own_lines(&self, place: Place) -> Result<Lines<'_>> {
+    fn own_lines(&self, place: Place) -> Result<Lines<'_>> {
         self.0[place.backup].lines(place.archive, self.span(place).clone())
     }
 
@@ -172,21 +175,12 @@ impl Chain {
 
     /// Only ranges that have never kept a version are listed so.
     pub fn lists_only_changes(&self, place: Place) -> bool {
-        self.0[place.backup].listed(place.archive) == Listed::Changes
+        self.0[place.backup].has_listing() && self.0[place.backup].listed(place.archive) == Listed::Changes
     }
 
     /// Whether the archive lacks deletes that the chain can't work out either.
     pub fn lacks_deletes(&self, place: Place) -> bool {
         !self.begins_with_full_backup() && self.0[place.backup].listed(place.archive) == Listed::AllButDeletes
-    }
-
-    /// An earlier archive may have a value of this one too, if the value is older than this. That takes a second site: one that can't tell
-    /// what has changed saves all again, and one that lags gets a value anew that the chain has had.
-    pub fn may_repeat_before_unix_ms(&self, place: Place) -> u64 {
-        match place.backup > 0 && self.0[place.backup].listed(place.archive) == Listed::AllButDeletes {
-            true => u64::MAX,
-            false => place.backup.checked_sub(2).map_or(0, |earlier| self.0[earlier].latest_unix_ms()),
-        }
     }
 
     /// Along the keys of the archive's span that it and the later backups list, and that count at the chain's end.

@@ -4,7 +4,7 @@
 
 use crate::{
     archive::{Saved, Summary},
-    chain::{Chain, Place},
+    chain::Chain,
     source::Settings,
     threads::{for_each, run_blocking},
 };
@@ -33,7 +33,7 @@ pub(crate) struct Checked {
     backup: usize,
     summary: Option<Summary>,
     /// What counts at the end of the chain.
-    totals: Totals,
+    pub totals: Totals,
 }
 
 /// Whether a node will take the value under `key`.
@@ -45,22 +45,22 @@ pub(crate) fn check_storable(key: &str, mut saved: Saved, size: u64) -> Result<(
     Ok(())
 }
 
-/// Checks the archives that may hold keys with `prefix`, and has each one's judge look at each key and its value's size.
-pub(crate) fn check<J: FnMut(Saved, u64) -> Result<()>>(
+/// Checks the archives that may hold keys with `prefix`. `judge` looks at each key and its value's size, and says whether it counts.
+pub(crate) fn check(
     chain: &Chain,
     prefix: &str,
-    judge_of: impl Fn(Place) -> Result<J> + Sync,
+    judge: impl Fn(Saved, u64) -> Result<bool> + Sync,
 ) -> Result<Vec<Checked>> {
     let all = Meter::new();
     for_each(JOBS, &chain.places(prefix), |&place| {
-        let (mut meter, mut judge) = (all.sibling(), judge_of(place)?);
+        let mut meter = all.sibling();
         let summary = chain.audit(place, prefix, |saved, value| {
-            if saved.lineage.order.is_some() {
-                meter.count_version(value.size())
-            } else {
-                meter.count(value.size())
+            match (saved.lineage.order.is_some(), judge(saved, value.size())?) {
+                (true, true) => meter.count_version(value.size()),
+                (false, true) => meter.count(value.size()),
+                (_, false) => {}
             }
-            judge(saved, value.size())
+            Ok(())
         })?;
         chain.each_deleted(place, |_| Ok(()))?;
         Ok(Checked { backup: place.backup, summary, totals: meter.finish() })
@@ -70,9 +70,9 @@ pub(crate) fn check<J: FnMut(Saved, u64) -> Result<()>>(
 impl Options {
     pub async fn run(self, json: bool, ca: Option<PathBuf>) -> Result<()> {
         run_blocking(move || {
-            let chain = Chain::open(&self.backups, Settings { ca: ca.as_deref(), ..Settings::default() })?;
+            let chain = Chain::open(&self.backups, Settings { ca: ca.as_deref(), ..Settings::default() }, false)?;
             let checked =
-                check(&chain, "", |_| Ok(|saved: Saved, size| check_storable(&saved.key.clone(), saved, size)))?;
+                check(&chain, "", |saved, size| check_storable(&saved.key.clone(), saved, size).map(|()| true))?;
             let totals: Totals = checked.iter().fold(Totals::default(), |sum, it| sum + it.totals);
             let mut summaries = checked.into_iter().filter_map(|it| Some((it.backup, it.summary?))).into_group_map();
             let mut backups = Vec::<(_, Option<Summary>)>::new();

@@ -134,8 +134,6 @@ impl<'a> Repeats<'a> {
 /// `None` if it has failed because its point is gone.
 pub fn unless_gone<T>(scanned: Result<T>) -> Result<Option<T>> {
     match scanned {
-        // A cluster that is not in format 5 is not the one that gave the point.
-        Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { status: 409, .. })) => Ok(None),
         Err(error) if error.downcast_ref().is_some_and(Error::is_point_gone) => Ok(None),
         other => other.map(Some),
     }

@@ -3,7 +3,11 @@
 //!
 //! Among them are the lines of all kept versions, in the order of their [names](kept_name). Readers take one kind or the other.
 
-use crate::{history::is_among_versions, span::Span, spool::Spool};
+use crate::{
+    archive::{Saved, unix_ms},
+    span::Span,
+    spool::Spool,
+};
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use oncekv_api::NULL_ID;
@@ -22,7 +26,7 @@ const KEPT_MARK: &str = "\0\u{1}";
 const LINES_PER_FRAME: usize = 4096;
 const DAMAGED: &str = "a backup's list of keys is damaged";
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Line {
     pub key: String,
     /// `None` if it has been deleted.
@@ -36,14 +40,26 @@ pub struct Line {
     /// The other of those two, or a marker's version. Release 0.5.0 lists none, and ignores it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     alias: Option<String>,
-    /// It is from a listing of changes, and so the value is in that archive.
-    #[serde(skip)]
+    /// From release 0.7.0, as in a [`Lineage`](crate::archive::Lineage). The archive with the bytes may be from an earlier one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    replaced: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    serial: Option<u64>,
+    /// From the same, for a marker.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    is_named: Option<bool>,
+    /// Its archive has the value, which an earlier one may have too. That is known of a listing of changes, and otherwise from release 0.7.0.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_change: bool,
 }
 
 impl Line {
     pub fn new(key: String, version: Option<String>) -> Self {
-        Self { key, version, is_kept: false, id: None, alias: None, is_change: false }
+        Self { key, version, ..Self::default() }
+    }
+
+    pub fn unchanged(self) -> Self {
+        Self { is_change: false, ..self }
     }
 
     /// Its id, without the mark of a null version. Each site drops that at its own time, when it destroys a newer one.
@@ -56,18 +72,32 @@ impl Line {
         [&self.id, &self.alias].into_iter().flatten().map(String::as_str).find(|it| !it.starts_with('v'))
     }
 
-    pub fn has_alias(&self) -> bool {
-        self.alias.is_some()
+    /// For a kept version, unless it is a marker that an earlier release listed. A null version gets a name once a newer one is destroyed.
+    pub fn is_named(&self) -> Option<bool> {
+        let is_value = self.date().is_some();
+        self.is_named.or((self.is_kept && is_value).then(|| self.id.as_deref() != self.date()))
     }
 
-    pub fn is_null(&self) -> bool {
-        self.id.is_some() && self.id.as_deref() == self.date()
+    /// Gives a value from an earlier archive what this says of it.
+    pub fn amend(&self, Saved { lineage, .. }: &mut Saved) {
+        (lineage.replaced_unix_ms, lineage.serial) =
+            (self.replaced.or(lineage.replaced_unix_ms), self.serial.or(lineage.serial));
+        if let Some((id, is_named)) = lineage.id.as_mut().zip(self.is_named()) {
+            *id = [if is_named { "" } else { NULL_ID }, id.trim_start_matches(NULL_ID)].concat();
+        }
     }
 
-    /// For a kept version.
-    pub fn own_key(&self) -> String {
-        self.key.rsplit_once(KEPT_MARK).unwrap_or_default().0.replace("\0\0", "\0")
+    pub fn client_key(&self) -> String {
+        match self.is_kept {
+            true => self.key.rsplit_once(KEPT_MARK).unwrap_or_default().0.replace("\0\0", "\0"),
+            false => self.key.clone(),
+        }
     }
+}
+
+/// Whether a scan has `other` between the key's current value and its last kept version.
+pub fn is_among_versions(other: &str, key: &str) -> bool {
+    other.strip_prefix(key).is_some_and(|rest| rest.is_empty() || rest.starts_with('\0'))
 }
 
 /// These sort as a scan gives the versions: after any keys that go on from theirs with a zero byte.
@@ -91,7 +121,17 @@ impl From<&Record> for Line {
             _ => [id, Some(&*record.modified)],
         };
         let [id, alias] = names.map(|it| it.map(String::from));
-        Self { is_kept: record.order.is_some(), id, alias, ..Self::new(name, Some(record.version.clone())) }
+        let replaced = record.replaced.as_deref().and_then(|time| unix_ms(time).ok());
+        let is_named = record.id.as_ref().filter(|_| record.deleted).map(|id| !id.starts_with(NULL_ID));
+        Self {
+            is_kept: record.order.is_some(),
+            id,
+            alias,
+            replaced,
+            serial: record.rule_serial,
+            is_named,
+            ..Self::new(name, Some(record.version.clone()))
+        }
     }
 }
 
@@ -240,9 +280,14 @@ impl<'a> Walk<'a> {
     }
 
     /// Moves past `key`.
-    pub fn version_of(&mut self, key: &str) -> Result<Option<String>> {
+    pub fn line_of(&mut self, key: &str) -> Result<Option<Line>> {
         while self.next_before(Some(key))?.is_some() {}
-        Ok(self.take_if(|next| next == key)?.and_then(|line| line.version))
+        self.take_if(|next| next == key)
+    }
+
+    /// The same.
+    pub fn version_of(&mut self, key: &str) -> Result<Option<String>> {
+        Ok(self.line_of(key)?.and_then(|line| line.version))
     }
 
     /// For a walk along kept versions: moves past those of the key, and gives them.

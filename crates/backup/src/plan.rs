@@ -12,7 +12,7 @@ use crate::{
 use anyhow::{Result, ensure};
 use oncekv_api::{Registries, RouteHint, RouteHints, encode, unescape};
 use oncekv_client::{Change, Client, Entry, MAX_KEY_BYTES, Method, Scan};
-use oncekv_types::{Format, PrefixRules};
+use oncekv_types::PrefixRules;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 
@@ -27,7 +27,7 @@ pub struct Plan {
     /// Those at the start.
     #[serde(default)]
     pub rules: BTreeMap<String, PrefixRules>,
-    /// For all the keys, from before any part was saved. A cluster gives none before format 5.
+    /// For all the keys, from before any part was saved.
     #[serde(default)]
     pub point: Option<String>,
     /// In key order, with no gaps.
@@ -51,7 +51,7 @@ impl Plan {
         let kept = BTreeMap::from_iter(kept.into_iter().flatten().map(|span| (span.start.clone(), span)));
         let cut = |range: &Planned| match kept.contains_key(&range.span.start) {
             true => Ok(vec![(range.span.start.clone(), range.nodes.clone())]),
-            false => retrying(|| cut(job.scan(&range.span)?, range, part_bytes)),
+            false => retrying(|| cut(job.scan(&range.span), range, part_bytes)),
         };
         let hints = wait(routes(client, &header.prefix))?;
         let starts = for_each(jobs, &around(ranges(hints.routes, &header.prefix)?, &kept), cut)?;
@@ -93,12 +93,7 @@ impl Plan {
 }
 
 fn current_point(Job { client, header, .. }: &Job) -> Result<Option<String>> {
-    wait(async {
-        if !client.has_format(Format::FIFTH).await? {
-            return Ok(None);
-        }
-        Ok(client.scan(&header.prefix).current_point().await?)
-    })
+    Ok(wait(client.scan(&header.prefix).current_point())?)
 }
 
 /// From each start, and its nodes, to the next.
@@ -127,7 +122,7 @@ pub fn ranges(routes: Vec<RouteHint>, prefix: &str) -> Result<Vec<Planned>> {
 /// Whether the cluster knows the changes to this part of the earlier backup, and they fit into one.
 fn can_keep(job: &Job, span: &Span, part_bytes: u64) -> Result<bool> {
     let Some((point, _)) = job.earlier_point(span) else { return Ok(false) };
-    let scan = job.scan(span)?;
+    let scan = job.scan(span);
     let fits = wait(async {
         let (mut changes, mut bytes) = (scan.since(point).await?, 0);
         while let Some(change) = changes.next().await? {

@@ -7,8 +7,7 @@
 use crate::{
     archive::{self, Ending, Header, Listed, Saved, Summary, Value},
     earlier::{Earlier, Repeats, unless_gone},
-    history::is_among_versions,
-    listing::{self, Line, Listings},
+    listing::{self, Line, Listings, is_among_versions},
     source::Backup,
     span::Span,
     spool::Spool,
@@ -78,17 +77,12 @@ impl Job {
     }
 
     /// Of all that a backup holds of the span. A current value's record has its id only with `modified_given`.
-    pub fn scan(&self, span: &Span) -> Result<Scan> {
-        let scan = crate::span::scan(span, &self.client, &self.header.prefix);
-        self.in_format_5(scan, |scan| scan.versions().modified_given())
-    }
-
-    fn in_format_5(&self, scan: Scan, adapt: fn(Scan) -> Scan) -> Result<Scan> {
-        Ok(if wait(self.client.has_format(oncekv_types::Format::FIFTH))? { adapt(scan) } else { scan })
+    pub fn scan(&self, span: &Span) -> Scan {
+        crate::span::scan(span, &self.client, &self.header.prefix).versions().modified_given()
     }
 
     fn save(&self, role: Role, span: &Span, node: &str, out: &mut dyn Write) -> Result<Written> {
-        let (from, scan) = (now(), self.scan(span)?.via(node));
+        let (from, scan) = (now(), self.scan(span).via(node));
         let mut saver = Saver {
             job: self,
             role,
@@ -320,7 +314,7 @@ impl Saver<'_> {
         self.add_whole(unwritten)?;
         while let Some(cursor) = next {
             let page = self.job.client.resume(&cursor).via(self.node).limit(PAGE_KEYS);
-            let mut page = wait(self.job.in_format_5(page, Scan::modified_given)?)?;
+            let mut page = wait(page.modified_given())?;
             let records = wait(collect(&mut page))?;
             let runs = self.list_page(&records, &mut earlier)?;
             self.add_runs(&cursor, runs)?;
@@ -340,10 +334,11 @@ impl Saver<'_> {
     /// Says whether the key has changed.
     fn list(&mut self, record: &Record, earlier: &mut Listings) -> Result<bool> {
         self.list_deleted(Some(&record.key), earlier)?;
-        let line = Line::from(record);
-        self.listing.add(&line)?;
+        let mut line = Line::from(record);
         let walk = if line.is_kept { &mut earlier.versions } else { &mut earlier.keys };
-        Ok(walk.version_of(&line.key)? != line.version)
+        let has_changed = walk.version_of(&line.key)? != line.version;
+        line.is_change = has_changed && !line.is_kept;
+        self.listing.add(&line).map(|()| has_changed)
     }
 
     fn list_page(&mut self, records: &Entries, earlier: &mut Listings) -> Result<Vec<Run>> {
@@ -420,13 +415,7 @@ impl Saver<'_> {
 
     fn add(&mut self, record: Record, value: Value) -> Result<()> {
         let size = record.size;
-        let mut saved = Saved::of(record)?;
-        if matches!(value, Value::Streamed { .. }) && saved.lineage.order.is_none() {
-            saved.lineage.is_followed = match wait(self.job.client.versions(&saved.key)) {
-                Err(Error::Refused { status: 400 | 409, .. }) => false,
-                versions => versions?.iter().any(|version| version.order.is_some()),
-            };
-        }
+        let saved = Saved::of(record)?;
         self.archive.add(&saved, value)?;
         if saved.lineage.order.is_some() {
             self.meter.count_version(size)

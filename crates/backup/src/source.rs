@@ -347,15 +347,11 @@ impl Backup {
         Ok(Box::new(from_start.take_while(move |line| line.as_ref().map_or(true, |line| span.contains(&line.key)))))
     }
 
-    pub fn lists_versions(&self) -> bool {
-        self.endings.iter().any(|ending| ending.listed_versions > 0)
-    }
-
     /// Along all the kept versions of the span's keys.
     pub fn walk_versions(&self, span: &Span) -> Result<Walk<'_>> {
         let of_archive = |(archive, part): (usize, Span)| {
             let lines = self.lines_of_kind(archive, true, listing::kept_names(&part))?;
-            anyhow::Ok(lines.filter_ok(move |line| part.contains(&line.own_key())))
+            anyhow::Ok(lines.filter_ok(move |line| part.contains(&line.client_key())))
         };
         let merged = move |neighbours: Vec<_>| {
             let each: Vec<_> = neighbours.into_iter().map(of_archive).try_collect()?;

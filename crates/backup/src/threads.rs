@@ -52,23 +52,29 @@ pub fn may_pass(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| {
         // A failure inside a value's stream comes wrapped.
         let inner = cause.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
-        matches!(
-            inner.or(cause.downcast_ref()),
-            Some(
-                Error::Unavailable(_)
-                    | Error::OutcomeUnknown(_)
-                    | Error::ScanBroken(_)
-                    | Error::Refused { status: 410, .. }
+        matches!(cause.downcast_ref(), Some(oncekv_copy::Error::Passing(_)))
+            || matches!(
+                inner.or(cause.downcast_ref()),
+                Some(
+                    Error::Unavailable(_)
+                        | Error::OutcomeUnknown(_)
+                        | Error::ScanBroken(_)
+                        | Error::Refused { status: 410, .. }
+                )
             )
-        )
     })
 }
 
 /// Begins `work` again after a failure that may pass.
-pub fn retrying<T>(mut work: impl FnMut() -> Result<T>) -> Result<T> {
+pub fn retrying<T>(work: impl FnMut() -> Result<T>) -> Result<T> {
+    retrying_as("beginning an archive again", work)
+}
+
+/// The same, with these words in its warning.
+pub fn retrying_as<T>(words: &str, mut work: impl FnMut() -> Result<T>) -> Result<T> {
     for attempt in 1..ATTEMPTS {
         match work() {
-            Err(error) if may_pass(&error) => warn(format_args!("beginning an archive again: {error:#}")),
+            Err(error) if may_pass(&error) => warn(format_args!("{words}: {error:#}")),
             ended => return ended,
         }
         thread::sleep(Duration::from_millis(500) * attempt);

@@ -59,18 +59,22 @@ pub fn put_reader(
         }))
     };
     let put = tokio::spawn(options(client.put_stream(key, size, open)).into_future());
-    let read = loop {
+    let read = send_chunks(source, sender);
+    let answer = Handle::current().block_on(put)?;
+    Ok(read.map(|()| answer)?)
+}
+
+/// Blocks until `source` has ended, or the receiver has. A failure to read is sent on too.
+pub fn send_chunks(source: &mut dyn Read, sender: mpsc::Sender<io::Result<Bytes>>) -> io::Result<()> {
+    loop {
         let mut chunk = Vec::with_capacity(CHUNK_BYTES);
         match source.take(CHUNK_BYTES as u64).read_to_end(&mut chunk) {
             Ok(1..) if sender.blocking_send(Ok(Bytes::from(chunk))).is_ok() => {}
-            Ok(_) => break Ok(()),
+            Ok(_) => return Ok(()),
             Err(error) => {
                 let _it_may_have_ended = sender.blocking_send(Err(error.kind().into()));
-                break Err(error);
+                return Err(error);
             }
         }
-    };
-    drop(sender);
-    let answer = Handle::current().block_on(put)?;
-    Ok(read.map(|()| answer)?)
+    }
 }

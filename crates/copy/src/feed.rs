@@ -7,7 +7,9 @@ use crate::{
     site::plan_point,
     writer::{Claim, Writer},
 };
-use oncekv_api::copy::{Base, CopySettings, Entry, LargeValue, Noted, Notes, Origin, Plan, Seal, SourceState, State};
+use oncekv_api::copy::{
+    Base, Change, CopySettings, Entry, LargeValue, Noted, Notes, Origin, Plan, Seal, SourceState, State,
+};
 use oncekv_types::{Installing, Key, Order, Row, Span};
 
 /// What a restore would find in a prefix.
@@ -33,7 +35,6 @@ pub struct ListedRow {
     pub key: Key,
     pub order: Option<Order>,
     pub row: Row,
-    pub is_staged: bool,
 }
 
 fn mark(state: &SourceState) -> Option<String> {
@@ -43,6 +44,16 @@ fn mark(state: &SourceState) -> Option<String> {
 impl<T: Transport> Site<T> {
     pub async fn standing(&self) -> Result<Standing> {
         self.standing_by(&self.notes().await?).await
+    }
+
+    /// Whether the access key may stage rows here. A fence of no keys shows its role, and the settings its prefix.
+    pub async fn is_owned(&self) -> Result<bool> {
+        let start = self.span().start;
+        let fence = Change::Fence(Span { start: start.clone(), end: start.clone() });
+        match self.change::<Key>(&start, &fence).await.and(self.settings().await) {
+            Err(Error::Refused { code, .. }) if code == "forbidden" => Ok(false),
+            answer => answer.map(|_| true),
+        }
     }
 
     async fn standing_by(&self, notes: &Notes) -> Result<Standing> {
@@ -136,12 +147,7 @@ impl<T: Transport> Feed<T> {
             let end = listing.page_end().await?.min(span.end.clone());
             let rows = listing.with_staged(&Span { start: span.start.clone(), end: end.clone() }).await?.into_values();
             let rows = rows.filter_map(|Entry { position, row, .. }| {
-                Some(ListedRow {
-                    key: position.client_key(),
-                    order: position.order(),
-                    row: row?,
-                    is_staged: position.is_staged_row(),
-                })
+                Some(ListedRow { key: position.client_key(), order: position.order(), row: row? })
             });
             Ok((rows.collect(), (end < span.end).then_some(end)))
         };
@@ -188,10 +194,10 @@ impl<T: Transport> Feed<T> {
         self.writer.install(span, Installing::UpTo(self.round - 1)).await.map(drop)
     }
 
-    /// Installs the staged rows of each key in the span that has no row, and drops the others'. Gives the number of the former.
-    pub async fn install_absent(&mut self, span: &Span) -> Result<u64> {
-        let keys = self.writer.install(span, Installing::IfAbsent(self.round)).await?;
-        self.writer.settle().await.map(|()| keys)
+    /// Installs the staged rows of each key in the span that has no row, and drops the others'. A repeat of that may be late, so
+    /// stage no more there of a key that has several rows.
+    pub async fn install_absent(&self, span: &Span) -> Result<()> {
+        self.writer.install(span, Installing::IfAbsent(self.round)).await.map(drop)
     }
 
     pub async fn drop_staged(&mut self, span: &Span) -> Result<()> {

@@ -10,7 +10,7 @@ use http::StatusCode;
 use oncekv_api::LastRestore;
 use oncekv_gate::Upload;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Change, Condition, Error, Format, Key, Space, Value, Write};
+use oncekv_types::{Change, Condition, Error, Key, Space, Value, Write};
 
 fn note_key(name: &str) -> Key {
     Key::new(Space::Internal, &format!("restored/{name}"))
@@ -25,7 +25,7 @@ impl Api {
     pub(crate) async fn last_restore(&self, mut call: Call) -> Result<Reply, Failure> {
         let prefix = call.only_prefix()?;
         // A key's holder didn't choose its prefix, and so can't have given that another's old name.
-        let owns_old = ["", &prefix].contains(&&*call.grant.prefix) || !self.gate.is_active(Format::SIXTH)?;
+        let owns_old = ["", &prefix].contains(&&*call.grant.prefix);
         for name in [name(&prefix)].into_iter().chain(owns_old.then(|| old_name(&prefix))) {
             if let Response::Found { value: Some(note), .. } =
                 call.service.call(Request::Get { key: note_key(&name), value: true }).await?
@@ -43,11 +43,10 @@ impl Api {
     }
 
     pub(crate) async fn note_restore(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
-        let (prefix, is_sixth) = (call.only_prefix()?, self.gate.is_active(Format::SIXTH)?);
+        let prefix = call.only_prefix()?;
         let note: LastRestore = self.read_json(&call, upload).await?;
-        let key = note_key(&if is_sixth { name(&prefix) } else { old_name(&prefix) });
-        let length = is_sixth.then(|| prefix.len().to_string()).map(|text| (length_key(&text), text));
-        for (key, text) in length.into_iter().chain([(key, serde_json::to_string(&note).expect("it is plain text"))]) {
+        let (length, note) = (prefix.len().to_string(), serde_json::to_string(&note).expect("it is plain text"));
+        for (key, text) in [(length_key(&length), length), (note_key(&name(&prefix)), note)] {
             let value = Value::new(text.into());
             let put = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
             call.service.call(Request::Write(Write::new(key, put, Condition::default()))).await?;

@@ -5,11 +5,11 @@ use crate::{
     body::{self, Reply},
     failure::Failure,
 };
-use oncekv_access::{AccessError, Credentials, Role, parse_rules};
+use oncekv_access::{AccessError, Credentials, Role, parse_rules, portable};
 use oncekv_api::{RegistriesRestored, SealedKeys};
 use oncekv_gate::Upload;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Key, Space, Span, unconfirmed_rules_key};
+use oncekv_types::{Error, Format, Key, Space, Span, unconfirmed_rules_key};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -20,6 +20,8 @@ struct Registries<Text> {
     access_keys: Option<SealedKeys>,
     #[serde(skip_serializing_if = "Option::is_none")]
     rules: Option<Text>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    serial_floor: Option<u64>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_unconfirmed_rules: bool,
     cluster: Option<String>,
@@ -46,9 +48,13 @@ fn failure(error: AccessError, so_far: &RegistriesRestored) -> Failure {
 
 impl Api {
     /// Also says whether they wait for an admin's confirmation. Either that or `recover` may come while they are read.
-    pub(crate) async fn export_rules(&self, call: &Call) -> Result<(Option<Box<RawValue>>, bool), Failure> {
+    pub(crate) async fn read_rules<T>(
+        &self,
+        call: &Call,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Result<(T, bool), Failure> {
         let mark = || call.service.call(Request::Get { key: unconfirmed_rules_key(), value: false });
-        let (before, rules) = (mark().await?, self.access.export_rules().await?);
+        let (before, rules) = (mark().await?, read.await?);
         Ok((rules, before != Response::Absent || mark().await? != Response::Absent))
     }
 
@@ -57,9 +63,14 @@ impl Api {
         let export = async || {
             let access_keys = self.access.export_keys().await?.map(|(count, sealed)| SealedKeys { count, sealed });
             let buckets = self.buckets.export().await?;
-            let (rules, has_unconfirmed_rules) = self.export_rules(call).await?;
+            let ((copied, _), has_unconfirmed_rules) = self.read_rules(call, self.access.rules_to_copy("")).await?;
+            // Until then, a node of release 0.6.0 may leave the values' serials out of a scan.
+            let serial_floor = Some(copied.serial_floor).filter(|_| self.gate.format() >= Format::SEVENTH);
+            let rules = if serial_floor.is_some() { copied.within } else { portable(copied.within) };
+            let rules =
+                (!rules.is_empty()).then(|| serde_json::value::to_raw_value(&rules).expect("records have text keys"));
             let cluster = self.service.cluster_id().map(|id| format!("{id:032x}"));
-            Ok(Registries { buckets, access_keys, rules, has_unconfirmed_rules, cluster })
+            Ok(Registries { buckets, access_keys, rules, serial_floor, has_unconfirmed_rules, cluster })
         };
         self.counted_json(call, export).await
     }

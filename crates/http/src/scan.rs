@@ -311,6 +311,11 @@ impl Writer {
                 mirrored: self.modified_given && item.mirrored().is_some(),
                 moved: (self.modified_given && item.may_have_moved())
                     .then(|| oncekv_large::checksum(&item).map(|it| format!("{it:x}")).unwrap_or_default()),
+                rule_serial: item
+                    .stamped
+                    .and_then(|it| it.rules)
+                    .map(u64::from)
+                    .filter(|_| self.modified_given || stored.is_some()),
                 replaced: item.replaced_unix_ms().map(rfc3339),
                 deleted: item.is_marker(),
                 id: crate::versions::lasting_id(&item).filter(|_| is_kept || self.modified_given || stored.is_some()),

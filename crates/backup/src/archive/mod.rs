@@ -152,8 +152,14 @@ pub struct Lineage {
     /// Only a kept version has it.
     pub order: Option<String>,
     pub is_marker: bool,
-    /// Kept versions are likely to follow. It is noted only for a current value that is streamed, which a restore can't otherwise hold back.
-    pub is_followed: bool,
+    /// Only releases 0.5.0 and 0.6.0 set it, and nothing reads it. The checksum covers it.
+    is_followed: bool,
+    /// From release 0.7.0, when a kept version was replaced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_unix_ms: Option<u64>,
+    /// From the same, its [rule serial](oncekv_api::Record::rule_serial).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serial: Option<u64>,
 }
 
 impl Lineage {
@@ -162,20 +168,28 @@ impl Lineage {
     }
 }
 
-pub fn unix_ms(record: &oncekv_api::Record) -> anyhow::Result<u64> {
-    Ok(humantime::parse_rfc3339(&record.modified)?.duration_since(std::time::UNIX_EPOCH)?.as_millis() as u64)
+/// For a time in a scan's record.
+pub fn unix_ms(time: &str) -> anyhow::Result<u64> {
+    Ok(humantime::parse_rfc3339(time)?.duration_since(std::time::UNIX_EPOCH)?.as_millis() as u64)
 }
 
 impl Saved {
     /// From a scan with values and attributes.
     pub fn of(record: oncekv_api::Record) -> anyhow::Result<Self> {
         let mut saved = Self {
-            modified_unix_ms: unix_ms(&record)?,
+            modified_unix_ms: unix_ms(&record.modified)?,
             key: record.key,
             version: record.version,
             attributes: record.attributes.unwrap_or_default(),
             is_modified_shared: record.modified_shared,
-            lineage: Lineage { id: record.id, order: record.order, is_marker: record.deleted, is_followed: false },
+            lineage: Lineage {
+                id: record.id,
+                order: record.order,
+                is_marker: record.deleted,
+                is_followed: false,
+                replaced_unix_ms: record.replaced.as_deref().map(unix_ms).transpose()?,
+                serial: record.rule_serial,
+            },
         };
         if let Some(sizes) = &record.parts {
             saved.add_parts(sizes);

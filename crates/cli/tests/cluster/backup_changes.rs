@@ -66,16 +66,17 @@ fn changes_are_restored_alone_only_on_top_of_the_backup_before_them() {
 }
 
 #[test]
-fn changes_replace_no_value_that_a_client_of_the_standby_has_written_unless_told_to() {
+fn changes_go_on_top_of_what_clients_have_written_only_with_a_choice() {
     let (cluster, standby, folder) = with_standby("a b c d");
     put(&standby, "a b", "own");
     standby.pipe(b" and own", "put --append c").text();
-    put(&cluster, "a c d", "second");
+    put(&cluster, "a c d e", "second");
     remove(&cluster, "b");
     cluster.run("backup '' 1.tar --since 0.tar").text();
-    standby.run(&format!("restore {folder}1.tar")).fails_with("3 keys had a value other");
-    let values = ["a", "b", "c", "d"].map(|key| standby.node(1).get(&kv(key)).text().to_owned());
-    assert_eq!(values, ["own", "own", "first and own", "second"]);
+    standby.run(&format!("restore {folder}1.tar")).fails_with("choose --overwrite or --keep-existing");
+    standby.run(&format!("restore {folder}1.tar --keep-existing")).text();
+    let values = ["a", "b", "c", "d", "e"].map(|key| standby.node(1).get(&kv(key)).text().to_owned());
+    assert_eq!(values, ["own", "own", "first and own", "first", "second"]);
     standby.run(&format!("restore {folder}1.tar --overwrite")).text();
     assert_eq!(contents(&standby), contents(&cluster));
 }
@@ -92,8 +93,11 @@ fn after_a_purge_the_last_backup_is_still_enough_and_only_changed_values_are_sav
     assert_eq!(counts(&cluster, "backup '' 2.tar --since 1.tar"), [1, 1]);
 
     standby.run(&format!("restore {folder}1.tar")).text();
-    standby.run(&format!("restore {folder}2.tar")).fails_with("lacks some deletes");
-    assert_eq!(counts(&standby, &format!("restore {folder}2.tar --delete-unlisted")), [1, 3]);
+    assert_eq!(counts(&standby, &format!("restore {folder}2.tar")), [1, 3]);
+    assert_eq!(contents(&standby), contents(&cluster));
+    standby.run(&format!("restore {folder}0.tar {folder}1.tar --overwrite")).text();
+    standby.run(&format!("restore {folder}2.tar --overwrite")).fails_with("lacks some deletes");
+    assert_eq!(counts(&standby, &format!("restore {folder}2.tar --overwrite --delete-unlisted")), [1, 3]);
     assert_eq!(contents(&standby), contents(&cluster));
     standby.run(&format!("restore {folder}0.tar {folder}1.tar --overwrite")).text();
     assert_eq!(counts(&standby, &format!("restore {folder}0.tar {folder}1.tar {folder}2.tar --overwrite")), [2, 3]);
@@ -139,7 +143,7 @@ fn any_mix_of_files_parts_and_purges_restores_as_a_chain_and_one_by_one() {
         let name = format!("{}{ending}", cluster.path(&round.to_string()).display());
         let since = chain.last().map(|last| format!("--since {last}")).unwrap_or_default();
         cluster.run(&format!("backup '' {name} --part-size {part_bytes}B {since}")).text();
-        standby.run(&format!("restore {name} --prefix k/ --into warm/ --delete-unlisted")).text();
+        standby.run(&format!("restore {name} --prefix k/ --into warm/ --standby")).text();
         chain.push(name);
         standby.run(&format!("restore {} --prefix k/ --into cold/{round}/", chain.join(" "))).text();
         for prefix in ["warm/", &format!("cold/{round}/")] {

@@ -391,6 +391,7 @@ fn a_bucket_with_its_own_authority_is_trusted_only_when_told() {
     };
     let with_bundle = command(&plain, "backup a s3://vault/1").env("AWS_CA_BUNDLE", &ca).spawn();
     assert_eq!(succeeded(with_bundle.unwrap())["keys"], 1);
+    secured.pipe(b"later", &format!("put a --ca {ca}")).text();
     for line in [
         "check-backup s3://vault/1",
         "backup a s3://vault/2 --since s3://vault/1",

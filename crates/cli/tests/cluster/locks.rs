@@ -19,12 +19,16 @@ fn unlock(node: Node, prefix: &str) -> Answer {
     call(node, "DELETE", "", prefix, "")
 }
 
-fn settings_of(node: Node, prefix: &str) -> Value {
+pub fn settings_of(node: Node, prefix: &str) -> Value {
     call(node, "GET", "", prefix, "").json()
 }
 
 fn set(node: Node, prefix: &str, settings: &Value) -> Answer {
     call(node, "PUT", "/settings", prefix, &settings.to_string())
+}
+
+pub fn replace_settings(node: Node, settings: &Value) {
+    assert_eq!([lock(node, ""), set(node, "", settings), unlock(node, "")].map(|it| it.status), [204; 3]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A restore writes kept versions through their key's value, and must still touch that only as its options allow.
+//! A restore gives a key with no rows all of its own, and any other only a value.
 
 use crate::{
     backup_changes::{put, remove},
@@ -7,7 +7,7 @@ use crate::{
     relay::{Relay, Verdict},
     versions::{destroy, history, lineage},
 };
-use oncekv_types::{MAX_VALUE_BYTES, MAX_VERSIONS};
+use oncekv_types::MAX_VALUE_BYTES;
 use serde_json::json;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -28,7 +28,7 @@ pub fn at_each(relay: &Relay, words: &'static str, judge: impl Fn(usize) -> Verd
 }
 
 pub fn refusal() -> Verdict {
-    Verdict::Answer(400, json!({ "error": "bad_body", "message": "by the test" }))
+    Verdict::Answer(400, json!({ "error": "bad_query", "message": "by the test" }))
 }
 
 #[test]
@@ -49,19 +49,6 @@ fn keep_existing_keeps_the_values_that_an_older_backup_has_restored() {
 }
 
 #[test]
-fn a_restore_that_was_interrupted_at_an_old_version_goes_on_from_there() {
-    let ([cluster], (relay, fresh)) = (sites(), Relay::with_cluster());
-    cluster.run("rule set --all --history").text();
-    ["1", "2", "3"].iter().for_each(|value| put(&cluster, "a", value));
-    let archive = back_up(&cluster, "1.tar");
-    at_each(&relay, "PUT /v1/kv/a", |number| if number == 2 { refusal() } else { Verdict::Pass });
-    fresh.run(&format!("restore {archive}")).fails_with("stopped at the versions");
-    assert_eq!(fresh.run("get a").text(), "1");
-    fresh.run(&format!("restore {archive} --keep-existing")).text();
-    assert_eq!(lineage(&fresh.node(1), ""), lineage(&cluster.node(1), ""));
-}
-
-#[test]
 fn overwrite_leaves_a_key_of_which_the_backup_has_neither_a_value_nor_a_delete() {
     let [old, new] = sites();
     old.run("rule set a --history").text();
@@ -72,25 +59,6 @@ fn overwrite_leaves_a_key_of_which_the_backup_has_neither_a_value_nor_a_delete()
     let ran = new.run(&format!("restore {} --overwrite", back_up(&old, "1.tar")));
     assert_eq!(history(&new.node(1), ""), ["a=mine"]);
     ran.fails_with("Left out 1 kept version");
-}
-
-#[test]
-fn a_large_value_is_restored_over_a_version_that_was_destroyed_while_it_was_saved() {
-    let ((relay, cluster), [fresh]) = (Relay::with_cluster(), sites());
-    let node = cluster.node(1);
-    cluster.run("rule set --all --history").text();
-    let first = node.put("a", "first").replace('"', "");
-    node.put("a", "x".repeat(MAX_VALUE_BYTES + 1));
-    let wanted = lineage(&node, "");
-    at_each(&relay, "end=a%00", move |_| {
-        node.send("DELETE", &format!("/v1/kv/a?version={first}"), &[], b"");
-        Verdict::Pass
-    });
-    let archive = back_up(&cluster, "1.tar");
-    assert_eq!(lineage(&cluster.node(1), "").len(), 1);
-    fresh.run(&format!("restore {archive} --overwrite --into file/")).text();
-    fresh.pipe(&std::fs::read(&archive).unwrap(), "restore --overwrite --into pipe/").text();
-    assert_eq!(["file/", "pipe/"].map(|prefix| lineage(&fresh.node(1), prefix)), [wanted.clone(), wanted]);
 }
 
 #[test]
@@ -110,66 +78,13 @@ fn a_chain_that_goes_on_at_a_second_site_restores_the_versions_that_it_saved_the
 }
 
 #[test]
-fn no_version_is_restored_on_top_of_a_later_one() {
-    let [cluster] = sites();
-    cluster.run("rule set --all --history").text();
-    ["1", "2"].iter().for_each(|value| put(&cluster, "a b", value));
-    back_up(&cluster, "1.tar");
-    put(&cluster, "b", "3");
-    back_up(&cluster, "2.tar --since 1.tar");
-    [("a", 1), ("b", 2)].into_iter().for_each(|(key, place)| destroy(&cluster, key, place));
-    remove(&cluster, "a b");
-    cluster.run("restore 1.tar 2.tar").fails_with("the cluster has later ones");
-    cluster.run("restore 1.tar 2.tar --partial").text();
-    assert_eq!(history(&cluster.node(1), ""), ["a=2", "a=-", "a=2", "b=3", "b=-", "b=3", "b=2"]);
-}
-
-#[test]
-fn a_chain_that_is_run_again_puts_back_the_value_that_it_had_taken_away() {
-    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
-    source.run("rule set --all --history").text();
-    ["1", "2"].iter().for_each(|value| put(&source, "a b c", value));
-    let first = back_up(&source, "1.tar");
-    put(&source, "a b c", "3");
-    let second = back_up(&source, "2.tar --since 1.tar");
-    source.run(&format!("mirror '' --once --to http://127.0.0.1:{}", target.port)).text();
-    for (key, puts) in [("a", 0), ("b", 1), ("c", 2)] {
-        let line = format!("restore {first} {second} --overwrite --prefix {key}");
-        at_each(&relay, "PUT /v1/kv/", move |number| if number > puts { refusal() } else { Verdict::Pass });
-        target.run(&line).fails_with("by the test");
-        relay.set(|_| Verdict::Pass);
-        target.run(&line).text();
-    }
-    assert_eq!(history(&target.node(1), ""), history(&source.node(1), ""));
-}
-
-#[test]
-fn a_standby_takes_no_changes_alone_after_a_restore_has_stopped_with_a_value_taken_away() {
-    let ([source], (relay, standby)) = (sites(), Relay::with_cluster());
-    source.run("rule set --all --history").text();
-    ["1", "2"].iter().for_each(|value| put(&source, "a", value));
-    let first = back_up(&source, "1.tar");
-    put(&source, "a", "3");
-    let second = back_up(&source, "2.tar --since 1.tar");
-    standby.run(&format!("restore {first} {second}")).text();
-    destroy(&standby, "a", 2);
-    let third = back_up(&source, "3.tar --since 2.tar");
-    let whole = format!("restore {first} {second} {third} --overwrite");
-    at_each(&relay, "PUT /v1/kv/a", |number| if number > 1 { refusal() } else { Verdict::Pass });
-    standby.run(&whole).fails_with("by the test");
-    relay.set(|_| Verdict::Pass);
-    standby.run(&format!("restore {third}")).fails_with("never finished");
-    standby.run(&whole).text();
-    assert_eq!(history(&standby.node(1), ""), ["a=3", "a=2", "a=1"]);
-}
-
-#[test]
 fn a_restore_leaves_a_version_in_its_history_though_a_client_has_it_kept_just_before_the_put() {
     let (relay, cluster) = Relay::with_cluster();
     cluster.run("rule set --all --history").text();
     for (key, options) in [("a", ""), ("b", "--overwrite")] {
         put(&cluster, key, "1");
         let (node, backup) = (cluster.node(1), back_up(&cluster, &format!("{key}.tar")));
+        put(&cluster, key, "2");
         at_each(&relay, "PUT /v1/kv/", move |number| {
             assert!(number > 1 || node.send("DELETE", &kv(key), &[], b"").status < 300);
             Verdict::Pass
@@ -177,141 +92,7 @@ fn a_restore_leaves_a_version_in_its_history_though_a_client_has_it_kept_just_be
         cluster.run(&format!("restore {backup} --prefix {key} {options}")).text();
         relay.set(|_| Verdict::Pass);
     }
-    assert_eq!(history(&cluster.node(1), ""), ["a=1", "a=-", "a=1", "b=1", "b=-", "b=1"]);
-}
-
-#[test]
-fn a_restore_ends_though_an_old_version_expires_whenever_the_next_is_on_its_way() {
-    let (relay, cluster) = Relay::with_cluster();
-    let node = cluster.node(1);
-    cluster.run("rule set old/ --history").text();
-    assert!(node.send("PUT", &kv("old/a"), &[("oncekv-expires", "3s")], b"1").status < 300);
-    ["2", "3"].iter().for_each(|value| put(&cluster, "old/a", value));
-    back_up(&cluster, "1.tar");
-    at_each(&relay, "PUT /v1/kv/new", move |number| {
-        until("it has expired", || node.get(&kv("new/a")).body != b"1");
-        if number > 12 { refusal() } else { Verdict::Pass }
-    });
-    cluster.run("restore 1.tar --prefix old/ --into new/").text();
-    assert_eq!(lineage(&cluster.node(1), "new/"), lineage(&cluster.node(1), "old/"));
-}
-
-#[test]
-fn a_standby_makes_room_for_a_key_s_new_versions_before_it_writes_them() {
-    let [cluster, standby] = sites();
-    [&cluster, &standby].iter().for_each(|site| _ = site.run("rule set --all --history").text());
-    // It is far quicker for the standby's clients to make most of them than for a restore.
-    std::thread::scope(|scope| {
-        for node in [(); 49].map(|()| standby.node(1)) {
-            scope.spawn(move || (0..(MAX_VERSIONS - 4) / 49).for_each(|_| _ = node.put("a", "own")));
-        }
-    });
-    (0..4).for_each(|_| put(&cluster, "a", "old"));
-    standby.run(&format!("restore {} --overwrite", back_up(&cluster, "1.tar"))).text();
-    for value in ["new", "newer", "newest"] {
-        destroy(&cluster, "a", 3);
-        put(&cluster, "a", value);
-    }
-    standby.run(&format!("restore {}", back_up(&cluster, "2.tar --since 1.tar"))).text();
-    assert_eq!(standby.run("get a").text(), "newest");
-}
-
-#[test]
-fn a_standby_s_own_rule_keeps_no_value_that_the_source_has_deleted_or_replaced() {
-    let [cluster, standby] = sites();
-    standby.run("rule set d/ --history").text();
-    put(&cluster, "d/deleted d/replaced d/unchanged", "1");
-    standby.run(&format!("restore {} --prefix d/", back_up(&cluster, "1.tar"))).text();
-    remove(&cluster, "d/deleted");
-    put(&cluster, "d/replaced", "2");
-    put(&standby, "d/unchanged", "mine");
-    standby.run(&format!("restore {} --prefix d/", back_up(&cluster, "2.tar --since 1.tar"))).text();
-    assert_eq!(history(&standby.node(1), ""), ["d/replaced=2", "d/unchanged=mine", "d/unchanged=1"]);
-}
-
-#[test]
-fn a_standby_gets_a_key_whose_old_value_goes_just_before_it_is_replaced() {
-    let ([cluster], (relay, standby)) = (sites(), Relay::with_cluster());
-    put(&cluster, "a", "1");
-    standby.run(&format!("restore {}", back_up(&cluster, "1.tar"))).text();
-    put(&cluster, "a", "2");
-    let node = standby.node(1);
-    at_each(&relay, "PUT /v1/kv/a", move |_| {
-        node.send("DELETE", &kv("a"), &[], b"");
-        Verdict::Pass
-    });
-    let changes = back_up(&cluster, "2.tar --since 1.tar");
-    standby.run(&format!("restore {changes} --keep-existing")).text();
-    assert_eq!(standby.run("get a").text(), "2");
-}
-
-fn put_dated(site: &Cluster, key: &str, values: &[&str]) {
-    for value in values {
-        let answer =
-            site.node(1).send("PUT", &kv(key), &[("oncekv-modified", "2020-01-01T00:00:00Z")], value.as_bytes());
-        assert!(answer.status < 300);
-    }
-}
-
-#[test]
-fn a_standby_destroys_no_version_that_a_client_has_dated_or_another_restore_has_brought() {
-    let [source, standby] = sites();
-    put_dated(&source, "docs/a", &["1"]);
-    standby.run(&format!("restore {}", back_up(&source, "0.tar"))).text();
-    put_dated(&standby, "own", &["null"]);
-    source.run("rule set --all --history").text();
-    put_dated(&source, "docs/a", &["2"]);
-    standby.run(&format!("restore {}", back_up(&source, "1.tar --since 0.tar"))).text();
-    put_dated(&standby, "own", &["1", "undone"]);
-    destroy(&standby, "own", 0);
-    put_dated(&standby, "own", &["2"]);
-    [(&source, "docs/z"), (&standby, "oldz")].into_iter().for_each(|(site, key)| put(site, key, key));
-    standby.run(&format!("restore {} --prefix docs/ --into old", back_up(&source, "full.tar"))).fails_with("1 key had");
-    [(&source, "docs/z"), (&standby, "oldz")].into_iter().for_each(|(site, key)| destroy(site, key, 0));
-    destroy(&source, "docs/a", 1);
-    standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
-    assert_eq!(history(&standby.node(1), ""), ["docs/a=2", "olda=2", "olda=1", "own=2", "own=1", "own=null"]);
-    ["old", "own"].iter().for_each(|prefix| _ = source.run(&format!("rule set {prefix} --for 1s")).text());
-    standby.run(&format!("restore {}", back_up(&source, "3.tar --since 2.tar"))).fails_with("Left out 2 rules");
-}
-
-#[test]
-fn another_value_of_the_same_date_is_not_taken_for_a_kept_version() {
-    let [source, standby] = sites();
-    put_dated(&source, "a", &["1"]);
-    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
-    put_dated(&source, "a", &["2"]);
-    source.run("rule set --all --history").text();
-    put_dated(&source, "a", &["3"]);
-    standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
-    assert_eq!(history(&standby.node(1), ""), ["a=3", "a=2"]);
-}
-
-#[test]
-fn a_standby_s_own_expiry_leaves_no_marker_beside_its_source_s() {
-    let [source, standby] = sites();
-    source.run("rule set --all --history").text();
-    for key in ["destroyed", "expired"] {
-        assert!(source.node(1).send("PUT", &kv(key), &[("oncekv-expires", "3s")], b"1").status < 300);
-    }
-    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
-    until("they have expired", || [&source, &standby].iter().all(|site| site.run("ls").text().is_empty()));
-    [1, 0].into_iter().for_each(|place| destroy(&source, "destroyed", place));
-    standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
-    assert_eq!(history(&standby.node(1), ""), ["expired=-", "expired=1"]);
-}
-
-#[test]
-fn a_value_that_has_expired_since_it_was_restored_gets_no_second_marker() {
-    let [source, standby] = sites();
-    source.run("rule set --all --history").text();
-    assert!(source.node(1).send("PUT", &kv("a"), &[("oncekv-expires", "3s")], b"1").status < 300);
-    let restore = format!("restore {}", back_up(&source, "1.tar"));
-    for _ in 0..2 {
-        standby.run(&restore).text();
-        until("it has expired", || standby.run("ls").text().is_empty());
-    }
-    assert_eq!(history(&standby.node(1), ""), ["a=-", "a=1"]);
+    assert_eq!(history(&cluster.node(1), ""), ["a=1", "a=-", "a=2", "a=1", "b=1", "b=-", "b=2", "b=1"]);
 }
 
 #[test]
@@ -319,10 +100,209 @@ fn a_value_that_goes_just_before_it_is_compared_is_restored() {
     let (relay, cluster) = Relay::with_cluster();
     put(&cluster, "a", "1");
     let (node, archive) = (cluster.node(1), back_up(&cluster, "1.tar"));
+    put(&cluster, "a", "1");
     at_each(&relay, "GET /v1/kv/a", move |_| {
         node.send("DELETE", &kv("a"), &[], b"");
         Verdict::Pass
     });
     cluster.run(&format!("restore {archive}")).text();
     assert_eq!(node.get(&kv("a")).text(), "1");
+}
+
+#[test]
+fn without_a_rule_a_restore_keeps_nothing_of_the_values_that_it_overwrites() {
+    let [cluster] = sites();
+    cluster.run("rule set --all --history").text();
+    put(&cluster, "b", "1");
+    put(&cluster, "a b", "2");
+    cluster.run("rule remove --all").text();
+    back_up(&cluster, "1.tar");
+    destroy(&cluster, "b", 1);
+    put(&cluster, "a b", "secret");
+    cluster.run("restore 1.tar --overwrite").fails_with("Left out 1 kept version");
+    assert_eq!(history(&cluster.node(1), ""), ["a=2", "b=2"]);
+}
+
+#[test]
+fn a_restored_object_that_was_put_through_http_keeps_its_etag_in_s3() {
+    let [old, new] = sites();
+    let s3 = |site: &Cluster, method, path| site.node(1).s3(crate::http::Node::OPEN, method, path, &[], b"");
+    assert_eq!(s3(&old, "PUT", "/docs").status, 200);
+    for (text, backup) in [("1", "1.tar"), ("2", "2.tar --since 1.tar")] {
+        put(&old, "docs/a", text);
+        new.run(&format!("restore {}", back_up(&old, backup))).text();
+        assert_eq!(s3(&new, "GET", "/docs/a").header("etag"), s3(&old, "GET", "/docs/a").header("etag"));
+    }
+    assert_eq!(history(&new.node(1), ""), ["docs/a=2"]);
+}
+
+#[test]
+fn no_two_histories_are_merged_and_into_brings_back_what_was_left_out() {
+    let [cluster] = sites();
+    cluster.run("rule set d/ --history").text();
+    ["1", "2"].iter().for_each(|value| put(&cluster, "d/a d/b d/gone d/gone\0", value));
+    let saved = lineage(&cluster.node(1), "d/");
+    back_up(&cluster, "1.tar");
+    [("d/a", 1), ("d/gone", 1), ("d/gone", 0)].into_iter().for_each(|(key, place)| destroy(&cluster, key, place));
+    remove(&cluster, "d/a d/b");
+    cluster.run("restore 1.tar").fails_with("Left out 1 kept version");
+    for options in ["--partial", "--partial --overwrite"] {
+        cluster.run(&format!("restore 1.tar {options}")).text();
+        let found = history(&cluster.node(1), "end=d/g");
+        assert_eq!(found, ["d/a=2", "d/a=-", "d/a=2", "d/b=2", "d/b=-", "d/b=2", "d/b=1"]);
+    }
+    put(&cluster, "e/other", "1");
+    cluster.run("restore 1.tar --prefix d/ --into e/").text();
+    remove(&cluster, "e/other");
+    assert_eq!(
+        (lineage(&cluster.node(1), "e/"), lineage(&cluster.node(1), "d/gone")),
+        (saved, lineage(&cluster.node(1), "e/gone"))
+    );
+}
+
+#[test]
+fn a_key_that_a_client_writes_while_its_versions_are_staged_keeps_its_own_history() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    source.run("rule set --all --history").text();
+    ["1", "2"].iter().for_each(|value| put(&source, "a b", value));
+    put(&target, "other", "1");
+    let (node, is_looked_up) = (target.node(1), AtomicUsize::new(0));
+    relay.set(move |line| {
+        is_looked_up.fetch_or(line.contains("start=a").into(), Relaxed);
+        if line.contains("/v1/copy/write") && is_looked_up.compare_exchange(1, 3, Relaxed, Relaxed).is_ok() {
+            node.put("a", "own");
+        }
+        Verdict::Pass
+    });
+    target
+        .run(&format!("restore {} --prefix '' --into ''", back_up(&source, "1.tar")))
+        .fails_with("Left out 1 kept version");
+    assert_eq!(history(&target.node(1), ""), ["a=own", "b=2", "b=1", "other=1"]);
+}
+
+#[test]
+fn a_value_that_a_client_writes_just_before_the_lock_stays() {
+    let [source] = sites();
+    put(&source, "a b", "1");
+    let monday = back_up(&source, "1.tar");
+    remove(&source, "b");
+    let tuesday = back_up(&source, "2.tar --since 1.tar");
+    for (earlier, options) in [(None, ""), (Some(&monday), ""), (None, "--standby"), (Some(&monday), "--standby")] {
+        let (relay, target) = Relay::with_cluster();
+        earlier.iter().for_each(|backup| _ = target.run(&format!("restore {backup}")).text());
+        let node = target.node(1);
+        at_each(&relay, "PUT /v1/copy?", move |_| {
+            ["a", "own"].iter().for_each(|key| _ = node.put(key, "own"));
+            Verdict::Pass
+        });
+        let ran = target.run(&format!("restore {monday} {tuesday} {options}"));
+        ran.fails_with(if options.is_empty() { "had a value other" } else { "would lose 2 values" });
+        assert_eq!(["a", "own"].map(|key| target.node(1).get(&kv(key)).body), [b"own"; 2]);
+        put(&target, "unlocked", "1");
+    }
+}
+
+#[test]
+fn a_restore_that_is_killed_at_any_request_shows_all_of_a_key_or_nothing_and_ends_when_it_is_run_again() {
+    let [source] = sites();
+    source.run("rule set --all --history").text();
+    ["1", "2"].iter().for_each(|value| put(&source, "d/a d/b", value));
+    let first = back_up(&source, "1.tar");
+    put(&source, "d/a", "3");
+    let (chain, wanted) =
+        (format!("{first} {}", back_up(&source, "2.tar --since 1.tar")), lineage(&source.node(1), "d/"));
+    let (relay, target) = Relay::with_cluster();
+    for has_others in [false, true] {
+        for requests in 1.. {
+            let into = format!("{has_others}/{requests}/");
+            has_others.then(|| put(&target, &format!("{into}z"), "own"));
+            let (line, restored) = (format!("restore {chain} --prefix d/ --into {into}"), || {
+                Vec::from_iter(lineage(&target.node(1), &into).into_iter().filter(|it| !it.starts_with("\"z")))
+            });
+            let has_ended = kill_after(&relay, &target, &line, requests);
+            assert!(
+                restored()
+                    .chunk_by(|one, next| one[..3] == next[..3])
+                    .all(|rows| wanted.windows(rows.len()).any(|it| it == rows)
+                        && rows.len() == wanted.iter().filter(|it| it[..3] == rows[0][..3]).count())
+            );
+            target.run(&line).text();
+            assert_eq!(restored(), wanted, "after {requests} requests");
+            put(&target, &format!("{into}z"), "unlocked");
+            if has_ended {
+                break;
+            }
+        }
+    }
+}
+
+/// Runs the command until so many of its requests that change anything have been answered. Says whether it had no more.
+pub fn kill_after(relay: &Relay, site: &Cluster, line: &str, changes: usize) -> bool {
+    let seen = std::sync::Arc::new(AtomicUsize::new(0));
+    let count = seen.clone();
+    relay.set(move |line| {
+        let is_change = !line.starts_with("GET") && !line.contains("/v1/copy/read");
+        match is_change && count.fetch_add(1, Relaxed) >= changes {
+            true => Verdict::Answer(503, json!({ "error": "unavailable", "message": "by the test" })),
+            false => Verdict::Pass,
+        }
+    });
+    let mut child = site.command(line).spawn().unwrap();
+    until("it has ended or is held", || seen.load(Relaxed) > changes || child.try_wait().unwrap().is_some());
+    child.kill().unwrap();
+    let has_ended = child.wait().unwrap().success();
+    relay.set(|_| Verdict::Pass);
+    has_ended
+}
+
+#[test]
+fn large_versions_and_those_past_their_expiry_come_back_from_a_file_and_from_a_pipe() {
+    let [source, fresh] = sites();
+    source.run("rule set --all --history").text();
+    for _ in 0..1100 {
+        assert!(source.node(1).send("PUT", &kv("a"), &[("oncekv-expires", "1s")], b"old").status < 300);
+    }
+    put(&source, "a", "current");
+    ["x", "y"].iter().for_each(|fill| _ = source.node(1).put("large", fill.repeat(MAX_VALUE_BYTES + 1)));
+    let archive = back_up(&source, "1.tar");
+    put(&fresh, "among/other", "1");
+    fresh.run(&format!("restore {archive} --into file/")).text();
+    for into in ["pipe/", "among/"] {
+        fresh.pipe(&std::fs::read(&archive).unwrap(), &format!("restore --into {into}")).text();
+    }
+    remove(&fresh, "among/other");
+    let wanted = lineage(&source.node(1), "");
+    ["file/", "pipe/", "among/"]
+        .iter()
+        .for_each(|prefix| assert!(lineage(&fresh.node(1), prefix) == wanted, "{prefix}"));
+}
+
+#[test]
+fn a_version_s_time_counts_from_a_restore_but_not_at_a_standby() {
+    let [source, target] = sites();
+    source.run("rule set --all --history").text();
+    ["1", "2"].iter().for_each(|value| put(&source, "a", value));
+    let archive = back_up(&source, "1.tar");
+    target.run(&format!("restore {archive} --into restored/")).text();
+    target.run(&format!("restore {archive} --into standby/ --standby")).text();
+    let replaced = |site: &Cluster, prefix| {
+        site.node(1).get(&format!("/v1/scan?versions=true&prefix={prefix}")).lines()[1]["replaced"].to_string()
+    };
+    assert_eq!(replaced(&target, "standby/"), replaced(&source, ""));
+    assert!(replaced(&target, "restored/") > replaced(&source, ""));
+}
+
+#[test]
+fn a_restored_history_of_drafts_takes_about_the_room_of_its_source_s() {
+    let [source, fresh] = sites();
+    source.run("rule set --all --history").text();
+    let mut draft = crate::deltas::words(40_000);
+    for number in 0..100 {
+        draft += &format!(" edit {number}");
+        source.node(1).put("a", &draft);
+    }
+    fresh.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    let stored = |site: &Cluster| site.run("status --json").json()["stored_bytes"].as_u64().unwrap();
+    until("both are counted", || stored(&source) > 0 && stored(&fresh) > 0);
+    assert!(stored(&fresh) < 2 * stored(&source), "{} against {}", stored(&fresh), stored(&source));
 }

@@ -4,7 +4,6 @@ use crate::{
     harness::{Cluster, until},
     http::Node,
 };
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 /// Each one's key and value. A delete marker has `-`.
@@ -201,71 +200,6 @@ fn a_value_from_before_its_rule_is_restored_as_the_null_version() {
 }
 
 #[test]
-fn a_standby_loses_the_versions_that_its_source_has_lost_and_none_that_a_client_wrote() {
-    let [cluster, standby] = [(); 2].map(|()| Cluster::start("--nodes 1"));
-    let (node, path) = (cluster.node(1), |name: &str| cluster.path(name).display().to_string());
-    let follow = |name: &str, since: &str| {
-        cluster.run(&format!("backup '' {name} {since}")).text();
-        standby.run(&format!("restore {} --json", path(name))).json()["destroyed"].take()
-    };
-    let keys = ["all", "current", "marker", "null", "old", "spared"];
-    keys.iter().for_each(|key| _ = node.put(key, "0"));
-    follow("1.tar", "");
-    cluster.run("rule set --all --history").text();
-    ["1", "2"].iter().for_each(|value| keys.iter().for_each(|key| _ = node.put(key, value)));
-    cluster.run("rm marker").text();
-    assert!(follow("2.tar", "--since 1.tar").is_null());
-
-    for (key, place) in [("all", 0), ("all", 0), ("all", 0), ("current", 0), ("marker", 0), ("null", 2), ("old", 1)] {
-        destroy(&cluster, key, place);
-    }
-    node.put("current", "3");
-    cluster.run("rule set marker").text();
-    cluster.run("rm marker").text();
-    let destroyed = follow("3/", "--since 2.tar");
-    assert_eq!(state(&standby.node(1)), state(&node));
-    assert_eq!(destroyed, 8);
-
-    ["mine", "undone"].iter().for_each(|value| _ = standby.node(1).put("spared", value));
-    destroy(&standby, "spared", 0);
-    standby.run("rm spared").text();
-    destroy(&cluster, "spared", 1);
-    follow("4.tar", "--since 3/");
-    assert_eq!(history(&standby.node(1), "prefix=spared"), ["spared=-", "spared=mine", "spared=2", "spared=0"]);
-
-    for value in [b"a", b"b"] {
-        standby.node(1).send("PUT", "/v1/kv/dated", &[("oncekv-modified", "2020-01-01T00:00:00Z")], value);
-    }
-    standby.run(&format!("restore {} --keep-existing", ["1.tar", "2.tar", "3/", "4.tar"].map(path).join(" "))).text();
-    assert_eq!(history(&standby.node(1), "prefix=dated"), ["dated=b", "dated=a"]);
-
-    // Going back to an older backup is no step of a standby's. `null` and `spared` each lack one beneath a kept version.
-    standby
-        .run(&format!("restore {} {} --overwrite", path("1.tar"), path("2.tar")))
-        .fails_with("Left out 2 kept versions, as the cluster has later ones");
-    assert!(history(&standby.node(1), "").contains(&"current=3".into()));
-}
-
-#[test]
-fn versions_that_are_past_their_expiry_are_all_restored() {
-    let [cluster, fresh] = [(); 2].map(|()| Cluster::start("--nodes 1"));
-    cluster.run("rule set --all --history").text();
-    let node = cluster.node(1);
-    for _ in 0..300 {
-        assert!(node.send("PUT", "/v1/kv/a", &[("oncekv-expires", "1s")], b"old").status < 300);
-    }
-    node.put("a", "current");
-    cluster.run("backup '' all.tar").text();
-    let mut restore = fresh.command(&format!("restore {}", cluster.path("all.tar").display())).spawn().unwrap();
-    while fresh.node(1).get("/v1/kv/a").status == 404 && restore.try_wait().unwrap().is_none() {}
-    kill_process(Pid::from_child(&restore), Signal::STOP).ok();
-    until("that one has expired", || fresh.node(1).get("/v1/kv/a").body != b"old");
-    kill_process(Pid::from_child(&restore), Signal::CONT).ok();
-    assert!(restore.wait().unwrap().success());
-    assert_eq!(lineage(&fresh.node(1), ""), lineage(&node, ""));
-}
-
-#[test]
 fn a_delete_that_was_undone_stays_undone_when_an_older_backup_is_restored() {
     let cluster = Cluster::start("--nodes 1");
     cluster.run("rule set --all --history").text();
@@ -290,21 +224,6 @@ fn a_restore_puts_no_rule_over_values_that_its_backup_lacks() {
 }
 
 #[test]
-fn a_standby_s_rules_follow_its_source_s_wherever_no_client_has_written() {
-    let [cluster, standby] = [(); 2].map(|()| Cluster::start("--nodes 1"));
-    let follow = |changes: &[&str], name: &str, since: &str| {
-        changes.iter().for_each(|change| _ = cluster.run(&format!("rule {change}")).text());
-        cluster.run(&format!("backup '' {name} {since}")).text();
-        standby.run(&format!("restore {}", cluster.path(name).display()))
-    };
-    follow(&["set a/ --expire 1h", "set b/ --for 1h"], "1.tar", "").text();
-    follow(&["set a/ --expire 9h", "remove b/"], "2.tar", "--since 1.tar").text();
-    assert_eq!(standby.node(1).get("/v1/rules").text(), cluster.node(1).get("/v1/rules").text());
-    standby.node(1).put("a/own", "1");
-    follow(&["set a/ --expire 1s"], "3.tar", "--since 2.tar").fails_with(r#"Left the rules for "a/""#);
-}
-
-#[test]
 fn only_an_owner_restores_versions_and_only_once_all_of_a_key_s_have_been_read() {
     let (old, mut cluster) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1 --secure"));
     cluster.scheme = "https";
@@ -324,6 +243,8 @@ fn only_an_owner_restores_versions_and_only_once_all_of_a_key_s_have_been_read()
         "writer.key",
         cluster.run(&by_admin("key create writer --role read-write --json")).json()["token"].as_str().unwrap(),
     );
+    cluster.write("1.tar", &archive);
+    cluster.run(&by("writer", "restore 1.tar --into e/")).fails_with("nothing was restored");
     cluster.pipe(&archive, &by("writer", "restore --into e/")).fails_with("Left out 2 kept versions");
     let ran = cluster.pipe(&archive, &by("writer", "restore --into e/ --partial"));
     assert!(ran.text().contains("1 key") && ran.err.contains("Left out 2 kept versions"), "{}", ran.err);

@@ -10,20 +10,20 @@ use http::StatusCode;
 use oncekv_access::CopiedRules;
 use oncekv_api::copy::{CopySettings, Lock};
 use oncekv_gate::Upload;
-use oncekv_service::{Request, Response, Service};
-use oncekv_types::{Format, unconfirmed_rules_key};
+use oncekv_service::Service;
+use oncekv_types::Format;
 use serde_json::value::RawValue;
 use std::sync::Arc;
 
 impl Api {
     pub(crate) async fn copy_settings(&self, mut call: Call) -> Result<Reply, Failure> {
         let prefix = call.only_prefix()?;
-        let mark = || call.service.call(Request::Get { key: unconfirmed_rules_key(), value: false });
         let read = async || {
-            let (before, (rules, copy_of)) = (mark().await?, self.access.rules_to_copy(&prefix).await?);
+            let ((rules, copy_of), are_unconfirmed) =
+                self.read_rules(&call, self.access.rules_to_copy(&prefix)).await?;
             let CopiedRules { within: mut rules, mut inherited, serial_floor } = rules;
             // `recover` may have brought back one that was removed or lengthened.
-            if before != Response::Absent || mark().await? != Response::Absent {
+            if are_unconfirmed {
                 rules.values_mut().chain([&mut inherited]).for_each(|rules| *rules = rules.clone().harmless());
             }
             let buckets = self.buckets.export_for(&call.grant, &prefix).await?;

@@ -28,7 +28,7 @@ impl Api {
     pub(crate) async fn list_records(&self, call: &Call) -> Result<Reply, Failure> {
         let list = async || {
             let (buckets, own) = (self.buckets.export().await?, &call.grant.prefix);
-            let (rules, are_unconfirmed) = self.export_rules(call).await?;
+            let (rules, are_unconfirmed) = self.read_rules(call, self.access.export_rules()).await?;
             let mut all = Records::from_iter(are_unconfirmed.then(|| (UNCONFIRMED.into(), Default::default())));
             for (registry, text) in [(BUCKETS, Some(buckets)), (RULES, rules)] {
                 let records = all.entry(registry.into()).or_default();

@@ -128,8 +128,10 @@ fn write_from_elsewhere(cluster: &Cluster, time: &str) -> String {
     source.run(&format!("mirror mirrored/{time} --once --to {target}")).text();
     source.run(&format!("backup restored/{time} full.tar")).text();
     cluster.run(&format!("restore {}", source.path("full.tar").display())).text();
-    cluster
-        .write(&format!("data/notes/{time}.tar"), source.run(&format!("backup restored/{time} --since full.tar")).out);
+    cluster.write(
+        &format!("data/notes/{time}.tar --keep-existing"),
+        source.run(&format!("backup restored/{time} --since full.tar")).out,
+    );
     version
 }
 

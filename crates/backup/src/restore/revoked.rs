@@ -1,6 +1,7 @@
 //! Finds the access keys that a standby has from its source, and that have been revoked there since.
 
-use crate::{chain::Chain, last_restore::Note, threads::wait};
+use super::note::Note;
+use crate::{chain::Chain, threads::wait};
 use anyhow::Result;
 use oncekv_access::KeyInfo;
 use oncekv_client::{Client, Error, Method};
