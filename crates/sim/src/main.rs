@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use oncekv_sim::{
-    has_crowding, has_front_ends, has_lasting_fault, has_recovery, has_rollbacks, logger, run_many, secs,
+    has_crowding, has_front_ends, has_lasting_fault, has_recovery, has_rollbacks, has_two_sites, logger, run_many, secs,
 };
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
@@ -33,6 +33,9 @@ struct Options {
     /// Of those, run only the ones with long rows on full disks
     #[arg(long)]
     crowding: bool,
+    /// Of those, run only the ones with a mirror between two sites
+    #[arg(long)]
+    sites: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
     let summary = run_many(
         (options.first..options.first.saturating_add(options.seeds))
             .filter(|&seed| !options.front_ends || has_front_ends(seed))
+            .filter(|&seed| !options.sites || has_two_sites(seed))
             .filter(|&seed| !options.crowding || has_crowding(seed))
             .filter(|&seed| !options.recoveries || has_recovery(seed))
             .filter(|&seed| !options.rollbacks || has_rollbacks(seed))

@@ -21,6 +21,7 @@ thread_local! {
 }
 
 /// Kinds of run.
+const TWO_SITES: u32 = 9;
 const CROWDING: u32 = 13;
 const LASTING_FAULT: u32 = 14;
 
@@ -55,6 +56,11 @@ fn draw(dice: &mut Dice) -> (Shape, u32) {
 /// Whether this seed's run has the HTTP and S3 front ends too.
 pub fn has_front_ends(seed: u64) -> bool {
     matches!(draw(&mut Dice::new(seed)).1, 6 | 8)
+}
+
+/// Whether it mirrors between two sites. That takes long, so three in four of its kind are plain runs.
+pub fn has_two_sites(seed: u64) -> bool {
+    draw(&mut Dice::new(seed)).1 == TWO_SITES && seed.is_multiple_of(4) && !is_in_oldest_format(seed)
 }
 
 /// Whether it ends in a forced recovery.
@@ -114,6 +120,9 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         if is_in_oldest_format(seed) {
             shape.settings.release.newest_format = oncekv_types::Format::OLDEST;
         }
+        if has_two_sites(seed) {
+            shape.suit_a_site();
+        }
         if kind == 15 {
             shape.suit_attrition();
         }
@@ -135,7 +144,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         }
         cluster.draw_readers();
         // Those have rules of their own.
-        if !has_front_ends(seed) && kind != CROWDING {
+        if !has_front_ends(seed) && !has_two_sites(seed) && kind != CROWDING {
             cluster.draw_versions();
         }
         match kind {
@@ -146,6 +155,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             5 if dice.chance(50) => cluster.suffer_replacements_in_turn(),
             5 => cluster.suffer_successions(),
             _ if has_front_ends(seed) => cluster.rampage_with_front_ends(),
+            _ if has_two_sites(seed) => cluster.rampage_with_two_sites(),
             7 => cluster.suffer_hidden_damage(),
             LASTING_FAULT => cluster.suffer_a_lasting_fault(),
             CROWDING => cluster.suffer_crowding(),

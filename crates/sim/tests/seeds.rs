@@ -1,6 +1,6 @@
 //! Fixed seeds of the random simulation.
 
-use oncekv_sim::{Coverage, Dice, has_front_ends, logger, run, run_index, run_many, secs};
+use oncekv_sim::{Coverage, Dice, has_front_ends, has_two_sites, logger, run, run_index, run_many, secs};
 
 #[test]
 fn three_hundred_seeds_pass_and_reach_every_mechanism() {
@@ -56,6 +56,24 @@ fn sixty_seeds_pass_in_the_oldest_format_or_across_its_upgrade() {
     let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(summary.coverage.runs("upgrade: ended amid faults") >= 8, "{}", summary.coverage);
+}
+
+#[test]
+fn sixteen_seeds_of_two_sites_pass_and_end_in_every_way() {
+    let seeds = (300..).filter(|&seed| has_two_sites(seed)).take(16);
+    let summary = run_many(seeds, std::thread::available_parallelism().map_or(2, usize::from).min(4), 3, secs(600));
+    let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for event in ["switched", "promoted with writes unsent", "--overwrite refused", "a fault at the far site"] {
+        assert!(summary.coverage.runs(&format!("sites: {event}")) > 0, "no run had {event:?}:\n{}", summary.coverage);
+    }
+}
+
+#[test]
+fn a_run_of_two_sites_replays_exactly() {
+    let seed = (0..).find(|&seed| has_two_sites(seed)).unwrap();
+    let elsewhere = std::thread::spawn(move || run(seed));
+    assert_eq!(run(seed), elsewhere.join().unwrap());
 }
 
 #[test]

@@ -115,9 +115,21 @@ struct Shared {
 
 /// What a client can do.
 #[derive(Clone)]
-pub(super) struct Client(Rc<Shared>);
+pub(super) struct Client(Rc<Shared>, Site);
+
+/// The cluster that a client sends its requests to.
+#[derive(Clone, Copy)]
+enum Site {
+    Near,
+    Far,
+}
 
 impl Client {
+    /// Its requests go to the [second cluster](super::sites). What it asks of a node directly still goes to the first.
+    pub fn at_far_site(&self) -> Self {
+        Self(self.0.clone(), Site::Far)
+    }
+
     pub fn dice(&self) -> RefMut<'_, Dice> {
         self.0.dice.borrow_mut()
     }
@@ -203,12 +215,23 @@ impl Client {
 
     /// One attempt, at any node.
     pub async fn send(&self, exchange: Exchange) -> Answer {
-        let (id, (teller, told)) = (self.serial(), oneshot::channel());
-        self.send_on(move |cluster| {
+        self.send_after(Duration::ZERO, exchange).await
+    }
+
+    /// The same, over a network that holds it for so long. It arrives even if nobody waits for its answer.
+    pub fn send_after(&self, delay: Duration, exchange: Exchange) -> impl Future<Output = Answer> + use<> {
+        let (id, site, (teller, told)) = (self.serial(), self.1, oneshot::channel());
+        let arrive = move |cluster: &mut Cluster| {
+            let cluster = match site {
+                Site::Near => cluster,
+                Site::Far if let Some(far) = &mut cluster.front_ends.far => far,
+                Site::Far => return,
+            };
             let node = cluster.any_node();
             cluster.begin_exchange(node, id, exchange, teller);
-        });
-        told.await.expect("the cluster outlives its clients")
+        };
+        self.send_on(move |cluster| if delay.is_zero() { arrive(cluster) } else { cluster.after(delay, arrive) });
+        told.map(|answer| answer.expect("the cluster outlives its clients"))
     }
 
     /// Makes attempts until one gets an answer that is not passing. `None` if none does in time.
@@ -256,7 +279,10 @@ impl Cluster {
     fn client(&mut self) -> Client {
         let client = self.front_ends.clients.shared.get_or_insert_with(|| {
             let (now, is_calm, serial, errands, history) = Default::default();
-            Client(Rc::new(Shared { dice: self.dice.fork().into(), now, is_calm, serial, errands, history }))
+            Client(
+                Rc::new(Shared { dice: self.dice.fork().into(), now, is_calm, serial, errands, history }),
+                Site::Near,
+            )
         });
         client.clone()
     }
@@ -280,8 +306,8 @@ impl Cluster {
         !tasks.is_empty()
     }
 
-    fn run_clients(&mut self) {
-        let Client(shared) = self.front_ends.clients.shared.clone().expect("a client has been spawned");
+    pub(super) fn run_clients(&mut self) {
+        let Some(Client(shared, _)) = self.front_ends.clients.shared.clone() else { return };
         shared.now.set(self.now);
         let woken = Arc::new(Flag(true.into()));
         let waker = Waker::from(woken.clone());

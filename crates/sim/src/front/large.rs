@@ -21,7 +21,7 @@ const HOT_KEYS: u64 = 2;
 /// More pieces than are read ahead and buffered for a client that has stopped reading.
 const MANY_PARTS: usize = 60;
 /// Once the last reader has gone. A scan's keep-alive lasts for 70 s, and a dead writer's bundle for 55.
-const COLLECTED_WITHIN: Duration = secs(180);
+pub(super) const COLLECTED_WITHIN: Duration = secs(180);
 
 struct Values {
     client: Client,

@@ -5,6 +5,7 @@
 //! | `runtime.rs` | A Tokio runtime that moves only with its node's clock |
 //! | `server.rs` | One process's front ends, and their calls to its node |
 //! | `client.rs` | Clients, as `async` functions |
+//! | `sites/` | A second cluster, and the mirror between the two |
 //! | The others | What clients do, and what each may expect |
 
 mod access;
@@ -21,12 +22,13 @@ mod rules;
 mod runtime;
 mod s3;
 mod server;
+mod sites;
 mod versioning;
 
 use crate::{Cluster, Load, Nemesis, ms, secs};
 use client::Clients;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Change, Condition, Key, Scan, Space, Span, Write};
+use oncekv_types::{Change, Condition, Key, Scan, ScanEntry, Space, Span, Write};
 use server::Servers;
 
 /// Begins the names of the keys that go through front ends. The load's own record leaves those out.
@@ -36,6 +38,8 @@ const PREFIX: &str = "front-";
 pub(crate) struct FrontEnds {
     servers: Servers,
     clients: Clients,
+    /// In a run of two sites.
+    far: Option<Box<Cluster>>,
 }
 
 pub(crate) fn is_front_key(key: &Key) -> bool {
@@ -81,7 +85,8 @@ impl Cluster {
         Nemesis::default().rampage(self);
         self.set_load(None);
         self.await_clients();
-        self.eventually("no progress", Self::delete_abandoned_uploads);
+        // The parts of abandoned uploads would stay for a day.
+        self.eventually("no progress", |cluster| cluster.delete_internal("s3/"));
     }
 
     /// For stories: a client deletes buckets that have lifecycles, and uses their names again, while `faults` runs.
@@ -105,14 +110,19 @@ impl Cluster {
         self.wait_for_all_calls();
     }
 
-    /// Their parts would stay for a day, and the status counts their bytes.
-    fn delete_abandoned_uploads(&mut self) -> Result<(), String> {
-        let (node, span) = (self.any_node(), Span::prefix(Key::new(Space::Internal, "s3/")));
+    fn list_internal(&mut self, prefix: &str) -> Result<Vec<ScanEntry>, String> {
+        let (node, span) = (self.any_node(), Span::prefix(Key::new(Space::Internal, prefix)));
         let list = Request::List { scan: Scan::of(span), entries: 1000, room_bytes: None };
-        let Ok(Response::Page(page)) = self.call(node, list) else { return Err("uploads are not listed".into()) };
-        page.entries.into_iter().try_for_each(|entry| {
+        let Ok(Response::Page(page)) = self.call(node, list) else { return Err(format!("{prefix} is not listed")) };
+        Ok(page.entries)
+    }
+
+    /// The status counts their bytes, which no scan of users' keys has.
+    fn delete_internal(&mut self, prefix: &str) -> Result<(), String> {
+        self.list_internal(prefix)?.into_iter().try_for_each(|entry| {
+            let node = self.any_node();
             let delete = Request::Write(Write::new(entry.key().clone(), Change::Delete, Condition::default()));
-            self.call(node, delete).map(drop).map_err(|error| format!("a part's delete got {error:?}"))
+            self.call(node, delete).map(drop).map_err(|error| format!("a delete in {prefix} got {error:?}"))
         })
     }
 }

@@ -59,6 +59,7 @@ type Ended = (u64, Option<Answer>);
 
 /// The node, as its front ends see it.
 struct Door {
+    cluster_id: u128,
     zero: Instant,
     back_at: watch::Sender<Moment>,
     calls: Mutex<Vec<(Moment, Request, oneshot::Sender<service::Answer>)>>,
@@ -68,6 +69,10 @@ impl Service for Door {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = service::Answer> + Send>> {
         let sent_after = *self.back_at.borrow();
         self.call_for(types::Arrival { sent_after, ..Default::default() }, None, request)
+    }
+
+    fn cluster_id(&self) -> Option<u128> {
+        Some(self.cluster_id)
     }
 
     fn now(&self) -> Moment {
@@ -174,12 +179,13 @@ impl Cluster {
         }
         let _span = tracing::error_span!("n", node = life.node).entered();
         let (now, machine) = (self.clocks_of(life.node), &self.machines[life.node]);
+        let cluster_id = self.genesis.founders[0].1.0.into();
         let Process { node, slept_for, .. } = machine.process.as_ref().expect("it was just found");
         let server = self.front_ends.servers.running.entry(life.node).or_insert_with(|| {
             let (mut runtime, outlook) = (Runtime::new(life.boot.0), watch::Sender::new(node.outlook()));
             let (door, handlers) = runtime.run(now, *slept_for, || {
                 let (zero, back_at) = (Instant::now() - now.moment.0, watch::Sender::new(node.back_at()));
-                let door = Arc::new(Door { zero, back_at, calls: Mutex::default() });
+                let door = Arc::new(Door { cluster_id, zero, back_at, calls: Mutex::default() });
                 (door.clone(), Handlers::start(door, machine.id, outlook.subscribe()))
             });
             let (connections, open, answers) = Default::default();

@@ -1,0 +1,63 @@
+//! A second cluster, which follows the first one's time, and has faults of its own.
+
+use crate::{Cluster, Load, Shape, faults, ms, secs};
+use std::time::Duration;
+
+/// How often it catches up with the first cluster. That is also the delay between the sites.
+const STEP: Duration = ms(4);
+
+type Fault = fn(&mut Cluster, usize);
+
+const FAULTS: [Fault; 9] = [
+    |cluster, node| faults::crash(cluster, &[node], Cluster::kill),
+    |cluster, node| faults::crash(cluster, &[node], Cluster::cut_power),
+    faults::cut_several,
+    faults::pause,
+    faults::partition,
+    faults::degrade_links,
+    faults::break_connections,
+    faults::stall,
+    faults::slow_disk,
+];
+
+impl Cluster {
+    pub(super) fn start_far_site(&mut self, shape: Shape) {
+        let mut far = Self::new(self.dice.within(0..=u64::MAX), shape);
+        let skew_ms = self.dice.pick(&[0, 0, -3000, 3000]);
+        far.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = skew_ms);
+        far.start_servers();
+        far.set_load(Some(Load { keys: 0..far.shape.keys, gap: ms(20)..secs(1), ..Load::default() }));
+        if self.dice.chance(50) {
+            far.meddling_until = Duration::MAX;
+        }
+        self.front_ends.far = Some(far.into());
+        let faults_per_mille = self.dice.pick(&[0, 1, 3]);
+        self.step_far_site(faults_per_mille);
+    }
+
+    fn step_far_site(&mut self, faults_per_mille: u32) {
+        let Some(far) = &mut self.front_ends.far else { return };
+        let span = tracing::error_span!("far").entered();
+        far.sleep(self.now.saturating_sub(far.now));
+        if self.calm && !far.calm {
+            far.end_faults();
+            far.set_load(None);
+        } else if !self.calm && far.dice.within(0..1000) < faults_per_mille {
+            let (fault, node) = (far.dice.pick(&FAULTS), far.any_node());
+            self.coverage.hit("sites: a fault at the far site");
+            fault(far, node);
+        }
+        drop(span);
+        self.run_clients();
+        self.after(STEP, move |cluster| cluster.step_far_site(faults_per_mille));
+    }
+
+    /// Gives it the checks with which any run ends.
+    pub(super) fn finish_far_site(&mut self) {
+        let _span = tracing::error_span!("far").entered();
+        let mut far = self.front_ends.far.take().expect("it has been started");
+        far.clear_site();
+        far.finish();
+        self.digest_bytes(&far.digest().to_le_bytes());
+    }
+}
