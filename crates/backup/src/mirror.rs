@@ -7,7 +7,9 @@ use oncekv_command::{
     output::{bytes, counted, warn},
     told_to_stop, unless_interrupted,
 };
-use oncekv_copy::{Copied, Error, Event, Loss, LossKind, Mirror, Progress, Promotion, Site, Unsealed, Until};
+use oncekv_copy::{
+    Copied, Error, Event, Loss, LossKind, Mirror, Overwrite, Progress, Promotion, Site, Unsealed, Until,
+};
 use std::{
     cell::{Cell, RefCell},
     num::NonZeroU16,
@@ -23,8 +25,9 @@ const TELLS_EVERY: Duration = Duration::from_secs(5);
 const LEAVES_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("action").args(["status", "promote", "switch", "overwrite", "resume"]))]
+#[command(group = clap::ArgGroup::new("action").args(["status", "promote", "switch", "overwrite"]))]
 #[command(group = clap::ArgGroup::new("losing").args(["promote", "overwrite"]))]
+#[command(group = clap::ArgGroup::new("ending").args(["promote", "once"]))]
 pub struct Options {
     /// Only the keys that begin with this; '' for the whole cluster
     prefix: String,
@@ -38,7 +41,7 @@ pub struct Options {
     #[arg(long, env = "ONCEKV_TO_CA", value_name = "FILE")]
     to_ca: Option<PathBuf>,
     /// End once the target has all that was written before. Fail if it has diverged
-    #[arg(long, conflicts_with_all = ["status", "promote"])]
+    #[arg(long, conflicts_with = "status")]
     once: bool,
     /// Copy nothing, and say how far behind the target is. It needs only the target
     #[arg(long)]
@@ -49,14 +52,14 @@ pub struct Options {
     /// Lock the source, copy its last writes, promote the target, and make the source its copy
     #[arg(long)]
     switch: bool,
-    /// Have a diverged target follow the source again, and end once it has caught up. It first lists what only the target has
+    /// Have a diverged target follow the source again. It first lists what only the target has
     #[arg(long)]
     overwrite: bool,
-    /// Give up what --overwrite has listed, or the staged rows that --promote has named
-    #[arg(long, requires = "losing")]
+    /// Give up what --once --overwrite has listed, or the staged rows that --promote has named
+    #[arg(long, requires_all = ["losing", "ending"])]
     yes: bool,
-    /// Make a promoted target a copy again, as at the end of a drill
-    #[arg(long, requires = "once")]
+    /// With --once, make a promoted target a copy again, as at the end of a drill
+    #[arg(long, conflicts_with_all = ["status", "promote", "switch"])]
     resume: bool,
     /// Show all that has arrived, though that may be half of a batch. It needs only the target, and may go with --promote
     #[arg(long, conflicts_with_all = ["once", "status", "switch", "overwrite", "resume", "yes"])]
@@ -127,41 +130,39 @@ impl Options {
                 ". The source is its copy: run the mirror the other way round",
             );
         }
-        if !self.once && !self.overwrite {
-            let stop = told_to_stop()?;
-            return tokio::select! {
-                result = mirror.run(Until::Stopped) => match result {
-                    Err(Error::Ended) => {
-                        warn("The target has taken over, so the mirror ends");
-                        Ok(())
-                    }
-                    result => Ok(result.map(drop)?),
-                },
-                () = stop => Ok(()),
-            };
+        // Whatever starts a lasting mirror again doesn't mean to undo a promotion.
+        match (self.overwrite, self.resume && self.once) {
+            (true, resumes) => {
+                let overwrite = Overwrite { gives_up: self.yes, resumes };
+                unless_interrupted(Self::overwrite(mirror, overwrite, &reporter.output)).await?
+            }
+            (false, true) => unless_interrupted(async { Ok(mirror.resume().await?) }).await?,
+            (false, false) => {}
         }
-        let once = async {
-            if self.resume {
-                mirror.resume().await?;
-            }
-            if self.overwrite {
-                self.overwrite(mirror, &reporter.output).await?;
-            }
-            Ok(mirror.run(Until::CaughtUp).await?)
-        };
-        let progress = unless_interrupted(once).await?;
-        reporter.report(progress, 0, mirror.copied())
+        if self.once {
+            let progress = unless_interrupted(async { Ok(mirror.run(Until::CaughtUp).await?) }).await?;
+            return reporter.report(progress, 0, mirror.copied());
+        }
+        let stop = told_to_stop()?;
+        tokio::select! {
+            result = mirror.run(Until::Stopped) => match result {
+                Err(Error::Ended) => warn("The target has taken over, so the mirror ends"),
+                result => _ = result?,
+            },
+            () = stop => {}
+        }
+        Ok(())
     }
 
-    async fn overwrite(&self, mirror: &Mirror<Http>, output: &Cluster) -> Result<()> {
+    async fn overwrite(mirror: &Mirror<Http>, overwrite: Overwrite, output: &Cluster) -> Result<()> {
         let (mut written, mut has_staged) = (Ok(()), false);
         let list = |loss: Loss| {
             has_staged |= loss.kind == LossKind::Staged;
             written = std::mem::replace(&mut written, Ok(())).and_then(|()| report_loss(output, loss));
         };
-        match mirror.overwrite(self.yes, list).await {
+        match mirror.overwrite(overwrite, list).await {
             Err(error @ Error::WouldLose(_)) => bail!(
-                "{error}, and has kept them. {}Save what you want, as with `oncekv backup` at the target, and then add --yes",
+                "{error}, and has kept them. {}Save what you want, as with `oncekv backup` at the target, and then run this with --once --overwrite --yes",
                 if has_staged { "Those that are staged show after --install-now. " } else { "" }
             ),
             result => result.map_err(Into::into).and(written),

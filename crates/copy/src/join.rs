@@ -9,16 +9,15 @@ use crate::{
     writer::{Claim, Writer},
 };
 use oncekv_api::copy::{Base, Note, Noted, Notes, Origin, Plan, Seal, SourceState, State};
-use oncekv_types::Point;
+use oncekv_types::{Point, Version};
 
 /// What a mirror may do to a target that is no copy at present.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub(crate) enum Consent {
-    None,
-    /// Undo its promotion.
-    Resume,
-    /// Also lock one that has keys from elsewhere.
-    Lock,
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Consent {
+    /// Undo the promotion whose plan has this version. Whoever gave that can't have known of a later one.
+    pub undoes: Option<Version>,
+    /// Lock one that has keys from elsewhere.
+    pub locks_any: bool,
 }
 
 /// Both sites' notes, which show how they stand to each other.
@@ -50,6 +49,12 @@ impl Sites {
     /// The source has taken over from the target, later than the other way round.
     fn is_turned(&self) -> bool {
         self.opposite().map(|plan| plan.generation) > self.own().map(|plan| plan.generation)
+    }
+
+    /// Whether the target has taken over from this source, and is to stay so.
+    pub fn has_taken_over(&self, consent: Consent) -> bool {
+        let is_undone = self.here.plan.as_ref().is_some_and(|plan| Some(plan.version) == consent.undoes);
+        self.own().is_some_and(|plan| plan.state == State::Promoted) && !self.is_turned() && !is_undone
     }
 
     /// When the two were last equal, unless the target has followed since.
@@ -84,7 +89,7 @@ pub(crate) async fn join<T: Transport>(
     source: &Site<T>,
     target: &Site<T>,
     name: &str,
-    mut consent: Consent,
+    consent: Consent,
 ) -> Result<Sites> {
     loop {
         let sites = Sites::read(source, target).await?;
@@ -95,15 +100,14 @@ pub(crate) async fn join<T: Transport>(
             Some(State::Promoting) => {
                 return Err(Error::Unfit("the target's promotion has not ended; run --promote again"));
             }
-            Some(State::Promoted) if !sites.is_turned() && consent == Consent::None => return Err(Error::Promoted),
+            Some(State::Promoted) if sites.has_taken_over(consent) => return Err(Error::Promoted),
             Some(State::Promoted) | None => {
                 let is_related = sites.own().or(sites.opposite()).is_some() || sites.here.earlier_source.is_some();
                 // With the two sites mixed up, the lock would stop the clients of the one that is in use.
-                if !is_related && consent < Consent::Lock && has_changed(target, None).await? {
+                if !is_related && !consent.locks_any && has_changed(target, None).await? {
                     return Err(Error::Diverged(Divergence::Unrelated));
                 }
                 let later_than = sites.opposite().map_or(0, |plan| plan.generation);
-                consent = Consent::None;
                 begin(target, &sites.here, sites.there.cluster, later_than, |plan| plan.base = sites.base())
                     .await
                     .map(drop)
@@ -121,6 +125,11 @@ pub(crate) async fn has_changed<T: Transport>(site: &Site<T>, since: Option<&Poi
     site.using_cut(&cut.cursor, has_any(site, &cut, since)).await
 }
 
+pub(crate) fn check_overlap(notes: &Notes) -> Result<()> {
+    let overlaps = Error::Unfit("a longer or a shorter prefix is a copy at the target; promote that one");
+    if notes.overlaps_copy { Err(overlaps) } else { Ok(()) }
+}
+
 /// Writes a new plan in place of any that the notes have. That ends every claim.
 pub(crate) async fn begin<T: Transport>(
     target: &Site<T>,
@@ -129,6 +138,7 @@ pub(crate) async fn begin<T: Transport>(
     later_than: u64,
     fill: impl FnOnce(&mut Plan),
 ) -> Result<Noted<Plan>> {
+    check_overlap(notes)?;
     let (generation, round) = notes.plan().map_or((0, 0), |plan| (plan.generation, plan.round));
     // The parts of a plan that `recover` has lost may still be there.
     let generation = notes.parts.keys().map(|name| name.0).fold(generation.max(later_than), u64::max) + 1;
@@ -142,8 +152,8 @@ pub(crate) async fn begin<T: Transport>(
 pub(crate) async fn prepare<T: Transport>(target: &Site<T>, name: &str, plan: &Noted<Plan>) -> Result<()> {
     if let Err(error) = target.lock(name, Some(plan.version)).await {
         if matches!(&error, Error::Refused { code, .. } if code == "overlaps_copy") {
-            // It never was one, and mustn't look like one.
-            let _or_it_stays = target.revise(&mut plan.clone(), |plan| plan.state = State::Promoted).await;
+            // The other began at the same time. This one must not look like a copy.
+            let _or_it_stays = target.delete_note(&Note::Plan(plan.note.clone().into()), plan.version).await;
         }
         return Err(error);
     }

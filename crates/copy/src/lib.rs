@@ -34,7 +34,7 @@ mod writer;
 
 pub use error::{Error, Result};
 pub use feed::{Feed, ListedRow, Standing};
-pub use mirror::{Copied, Event, Mirror, Options, Pace, Until};
+pub use mirror::{Copied, Event, Mirror, Options, Overwrite, Pace, Until};
 pub use oncekv_api::copy::{Divergence, Progress};
 pub use overwrite::{Loss, LossKind};
 pub use promote::{Promotion, Unsealed, install_now, promote};

@@ -55,6 +55,14 @@ pub enum Until {
     CaughtUp,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Overwrite {
+    /// Otherwise it fails if the target would lose anything.
+    pub gives_up: bool,
+    /// Otherwise it fails if the target has been promoted.
+    pub resumes: bool,
+}
+
 #[derive(Clone, Debug)]
 pub enum Event {
     /// It goes on trying.
@@ -151,7 +159,7 @@ impl<T: Transport> Mirror<T> {
         let mut has_joined = false;
         loop {
             let run = async {
-                let source = self.join(Consent::None).await?.there.cluster;
+                let source = self.join(Consent::default()).await?.there.cluster;
                 has_joined = true;
                 Process::new(&self.shared, source, until).run().await
             };
@@ -178,7 +186,8 @@ impl<T: Transport> Mirror<T> {
 
     /// Makes a promoted target a copy again. It has diverged if it has been written to.
     pub async fn resume(&self) -> Result<()> {
-        self.join(Consent::Resume).await.map(drop)
+        let undoes = self.shared.target.notes().await?.plan.map(|plan| plan.version);
+        self.join(Consent { undoes, locks_any: false }).await.map(drop)
     }
 
     /// Tells of all that the target would lose by following the source.
@@ -187,8 +196,12 @@ impl<T: Transport> Mirror<T> {
         list_losses((source, target), &Sites::read(source, target).await?, &mut each).await.map(drop)
     }
 
-    /// Has a diverged target follow the source. It tells of each loss, and fails if there is any, unless the operator `gives_up` those.
-    pub async fn overwrite(&self, gives_up: bool, mut each: impl FnMut(Loss)) -> Result<()> {
+    /// Has a diverged target follow the source. It first tells of each loss.
+    pub async fn overwrite(
+        &self,
+        Overwrite { gives_up, resumes }: Overwrite,
+        mut each: impl FnMut(Loss),
+    ) -> Result<()> {
         let Shared { source, target, .. } = &self.shared;
         let mut list = async |sites: &Sites| {
             let mut count = 0;
@@ -196,16 +209,21 @@ impl<T: Transport> Mirror<T> {
             if count == 0 || gives_up { Ok(point) } else { Err(Error::WouldLose(count)) }
         };
         let sites = Sites::read(source, target).await?;
+        let consent =
+            Consent { undoes: sites.here.plan.as_ref().map(|it| it.version).filter(|_| resumes), locks_any: true };
         sites.check_direction()?;
+        if sites.has_taken_over(consent) {
+            return Err(Error::Promoted);
+        }
         // A refusal should leave a site that is in use as it is.
         if !gives_up && sites.own().is_none_or(|plan| plan.state == State::Promoted) {
             list(&sites).await?;
         }
-        let mut sites = self.join(Consent::Lock).await?;
+        let mut sites = self.join(consent).await?;
         if sites.own().is_some_and(|plan| plan.state == State::Following) {
             // No round may have looked at the source since its `recover`.
             match self.run(Until::CaughtUp).await {
-                Err(Error::Diverged(_)) => sites = self.join(Consent::None).await?,
+                Err(Error::Diverged(_)) => sites = self.join(Consent::default()).await?,
                 ending => return ending.map(drop),
             }
         }
@@ -219,7 +237,7 @@ impl<T: Transport> Mirror<T> {
             (new.state, new.seal, new.source_seen) = (State::Joining { overwrites: true }, seal, source_seen)
         };
         begin(target, &sites.here, sites.there.cluster, 0, overwrite).await?;
-        self.join(Consent::None).await.map(drop)
+        self.join(Consent::default()).await.map(drop)
     }
 
     /// Locks the source, lets the target catch up, promotes it, and makes the source its copy. It goes on from wherever it has failed.

@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Progress, Result, Site, Transport,
-    join::begin,
+    join::{begin, check_overlap},
     site::plan_point,
     writer::{Claim, Writer},
 };
@@ -34,6 +34,7 @@ pub struct Promotion {
 pub async fn promote<T: Transport>(target: &Site<T>, unsealed: Unsealed) -> Result<Promotion> {
     loop {
         let notes = target.notes().await?;
+        check_overlap(&notes)?;
         let step = match (notes.plan.clone(), notes.earlier_source) {
             (None, Some(source)) => {
                 begin(target, &notes, source, 0, |plan| plan.state = State::Promoting).await.map(drop)

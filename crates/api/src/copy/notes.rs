@@ -243,6 +243,9 @@ pub struct StoredNotes {
     /// If the prefix has no plan: the source of release 0.6.0's mirror, unless that has been promoted.
     #[cbor(n(4), decode_with = "format::strict")]
     pub earlier_source: Option<Origin>,
+    /// A longer or a shorter prefix is a copy. It may miss one of the last second.
+    #[n(5)]
+    pub overlaps_copy: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -259,6 +262,7 @@ pub struct Notes {
     /// It changes when `recover` may have taken some of them back.
     pub eras: u64,
     pub earlier_source: Option<Origin>,
+    pub overlaps_copy: bool,
     pub plan: Option<Noted<Plan>>,
     /// By their generations and numbers.
     pub parts: BTreeMap<(u64, u32), Noted<Part>>,
@@ -341,9 +345,9 @@ impl Part {
 
 impl Notes {
     pub fn decode(stored: StoredNotes) -> Result<Self, format::Malformed> {
-        let StoredNotes { cluster, now_unix_ms, eras, earlier_source, .. } = stored;
+        let StoredNotes { cluster, now_unix_ms, eras, earlier_source, overlaps_copy, .. } = stored;
         let (plan, parts, heartbeats) = Default::default();
-        let mut notes = Self { cluster, now_unix_ms, eras, earlier_source, plan, parts, heartbeats };
+        let mut notes = Self { cluster, now_unix_ms, eras, earlier_source, overlaps_copy, plan, parts, heartbeats };
         for StoredNote { bytes, version, unix_ms } in stored.notes {
             match format::decode(&bytes)? {
                 Note::Plan(plan) => notes.plan = Some(Noted { note: *plan, version, unix_ms }),

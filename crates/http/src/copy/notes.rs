@@ -111,7 +111,9 @@ impl Api {
         let origin = |id: u128| Origin::Cluster(id.to_be_bytes());
         let earlier_source = if has_plan { None } else { self.earlier_source(call, prefix).await?.map(origin) };
         let cluster = origin(self.service.cluster_id().unwrap_or_default());
-        Ok(StoredNotes { cluster, now_unix_ms, eras: point.eras(), notes, earlier_source })
+        let overlaps = |other: &String| other != prefix && (other.starts_with(prefix) || prefix.starts_with(other));
+        let overlaps_copy = self.access.known_copies().keys().any(overlaps);
+        Ok(StoredNotes { cluster, now_unix_ms, eras: point.eras(), notes, earlier_source, overlaps_copy })
     }
 
     /// An empty body deletes the note. It answers with the new version, or 412.

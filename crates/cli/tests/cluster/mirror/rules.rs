@@ -1,0 +1,162 @@
+//! A target has its source's rules and buckets, and follows none until it is promoted.
+
+use super::*;
+use crate::{restored_histories::at_each, versions::history};
+use serde_json::json;
+use std::{sync::mpsc, thread, time::Duration};
+
+const SETTINGS: &str = "PUT /v1/copy/settings";
+
+pub fn bucket(site: &Cluster, method: &str) -> u16 {
+    site.node(1).s3(Node::OPEN, method, "/docs", &[], b"").status
+}
+
+/// Sets it to this status, or else gets it.
+pub fn versioning(site: &Cluster, status: Option<&str>) -> String {
+    let body = status.map(|it| format!("<VersioningConfiguration><Status>{it}</Status></VersioningConfiguration>"));
+    crate::copied_rules::versioning(site, body.as_deref())
+}
+
+#[test]
+fn rules_follow_the_source_s_and_a_value_expires_at_the_target_after_a_switch() {
+    let [source, target] = sites();
+    for (method, prefix, rule) in
+        [("PUT", "a/", r#"{"expire":"9d"}"#), ("PUT", "a/", r#"{"expire":"5d"}"#), ("DELETE", "a/", "")]
+    {
+        assert!(source.node(1).send(method, &format!("/v1/rules/{prefix}"), &[], rule.as_bytes()).status < 300);
+        source.node(1).send("PUT", &kv("brief"), &[("Oncekv-Expires", "3s")], b"value");
+        mirror(&source, &target, "--once").text();
+        assert_eq!(rules(&target), rules(&source));
+    }
+    mirror(&source, &target, "--promote").text();
+    until("it has expired", || values(&target, ["brief"]) == ["-"]);
+}
+
+#[test]
+fn a_target_erases_nothing_by_a_rule_that_its_source_has_lengthened_meanwhile() {
+    let [source, target] = sites();
+    source.run("rule set --all --for 6s --expire 6s").text();
+    ["1", "2"].iter().for_each(|text| put(&source, "a", text));
+    mirror(&source, &target, "--once").text();
+    source.run("rule set --all --for 9d --expire 9d").text();
+    source.node(1).send("PUT", &kv("clock"), &[("Oncekv-Expires", "8s")], b"");
+    until("the short rule would have taken them", || values(&source, ["clock"]) == ["-"]);
+    assert_eq!(history(&target.node(1), ""), ["a=2", "a=1"]);
+    mirror(&source, &target, "--once").text();
+    assert_equal(&source, &target);
+}
+
+#[test]
+fn no_value_shows_at_the_target_before_the_rule_that_was_set_before_it() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    put(&source, "a", "1");
+    let _running = follow(&source, &target);
+    before_next(&relay, SETTINGS, || (thread::sleep(Duration::from_secs(2)), Verdict::Pass).1);
+    source.run("rule set --all --for 9d --expire 9d").text();
+    put(&source, "a", "2");
+    until("the second value has arrived", || values(&target, ["a"]) == ["2"]);
+    assert_equal(&source, &target);
+}
+
+#[test]
+fn once_ends_only_when_the_target_has_the_rules() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    source.run("rule set trash/ --expire 9d").text();
+    let lost_race = || Verdict::Answer(412, json!({ "error": "condition_failed", "message": "" }));
+    at_each(&relay, SETTINGS, move |number| if number < 5 { lost_race() } else { Verdict::Pass });
+    mirror(&source, &target, "--once").text();
+    assert_equal(&source, &target);
+}
+
+#[test]
+fn a_rule_that_was_taken_back_goes_at_the_target_though_a_mirror_died_as_it_wrote_that() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    mirror(&source, &target, "--once").text();
+    source.run("rule set a/ --expire 5d").text();
+    let (release, released) = mpsc::channel::<()>();
+    before_next(&relay, SETTINGS, || Verdict::PauseAfter(0, Box::new(move || _ = released.recv())));
+    let process = Running::start(&source, &target, "mirror.log");
+    until("the rule has arrived", || rules(&target) == rules(&source));
+    drop((process, release));
+    source.run("rule remove a/").text();
+    mirror(&source, &target, "--once").text();
+    assert_eq!(rules(&target), json!({}));
+}
+
+#[test]
+fn a_rule_that_was_held_up_does_not_reach_a_target_that_has_taken_over() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    let running = follow(&source, &target);
+    let ((tell, told), (release, released)) = (mpsc::channel(), mpsc::channel());
+    before_next(&relay, SETTINGS, move || {
+        tell.send(()).unwrap();
+        released.recv().unwrap_or(());
+        Verdict::PauseAfter(1, Box::new(move || tell.send(()).unwrap()))
+    });
+    source.run("rule set uploads/ --expire 1s").text();
+    until("the rule is on its way", || told.try_recv().is_ok());
+    running.signal(Signal::STOP);
+    mirror(&source, &target, "--promote").text();
+    release.send(()).unwrap();
+    until("it is answered", || told.try_recv().is_ok());
+    assert_eq!(rules(&target), json!({}));
+}
+
+#[test]
+fn a_delete_arrives_while_history_rules_keep_coming_and_going() {
+    let [source, target] = sites();
+    put(&source, "other", "1");
+    let (_running, node) = (follow(&source, &target), source.node(1));
+    let add_tenant = |number: usize| {
+        assert_eq!(node.send("PUT", &format!("/v1/rules/t{number}/"), &[], br#"{"history":{}}"#).status, 200);
+        put(&source, &format!("t{number}/a"), "1");
+        thread::sleep(Duration::from_millis(100));
+        node.send("DELETE", &format!("/v1/rules/t{}/", number / 2), &[], b"");
+    };
+    (0..10).for_each(add_tenant);
+    remove(&source, "other");
+    let is_there = || values(&target, ["other"]) == ["1"];
+    (10..200).take_while(|_| is_there()).for_each(add_tenant);
+    assert!(!is_there(), "the delete still waits");
+}
+
+#[test]
+fn a_bucket_that_is_there_already_gets_the_source_s_versioning_and_goes_with_its_rules() {
+    let [source, target] = sites();
+    assert_eq!([&source, &target].map(|site| bucket(site, "PUT")), [200; 2]);
+    versioning(&source, Some("Enabled"));
+    ["docs/", "--all --for 1h --expire 1h"]
+        .iter()
+        .for_each(|words| _ = source.run(&format!("rule set {words}")).text());
+    mirror(&source, &target, "--once").text();
+    assert!(versioning(&target, None).contains("Enabled") && rules(&target) == rules(&source));
+    assert_eq!([bucket(&source, "DELETE"), bucket(&source, "PUT")], [204, 200]);
+    mirror_each(&source, &target, &["--once", "--promote"]);
+    assert!(!versioning(&target, None).contains("Enabled"));
+}
+
+#[test]
+fn a_prefix_that_is_promoted_keeps_the_rule_that_it_inherited_at_its_source() {
+    let [source, target] = sites();
+    source.run("rule set --all --history").text();
+    target.run("rule set --all --expire 1s").text();
+    ["1", "2"].iter().for_each(|text| put(&source, "docs/a other", text));
+    for option in ["--once", "--promote"] {
+        source.run(&format!("mirror docs/ --to {} {option}", target.endpoint())).text();
+    }
+    put(&target, "docs/a own", "3");
+    until("the target's own rule has taken its key", || values(&target, ["own"]) == ["-"]);
+    assert_eq!(history(&target.node(1), ""), ["docs/a=3", "docs/a=2", "docs/a=1"]);
+}
+
+#[test]
+fn an_expiry_that_recover_may_have_revived_is_copied_only_once_it_is_confirmed() {
+    let (source, [target]) = (Cluster::start("--set repair.after=1s"), sites());
+    source.run("rule set trash/ --expire 1d").text();
+    let _survivor = lose_writes(&source, || {});
+    mirror(&source, &target, "--once").text();
+    assert!(rules(&target)["trash/"]["expire"].is_null());
+    source.run("rule confirm").text();
+    mirror(&source, &target, "--once").text();
+    assert_eq!(rules(&target), rules(&source));
+}

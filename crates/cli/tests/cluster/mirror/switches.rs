@@ -1,0 +1,170 @@
+//! The sites change places, as planned or after a disaster.
+
+use super::{
+    divergence::{losses, overwrite},
+    rules::{bucket, versioning},
+    *,
+};
+use crate::{
+    restored_histories::at_each,
+    versions::{destroy, history},
+};
+use std::{thread, time::Duration};
+
+/// Runs the commands in that section of the manual.
+fn follow_manual(heading: &str, east: &Cluster, west: &Cluster) {
+    let section = include_str!("../../../../../docs/mirror.md").split_once(&format!("# {heading}\n")).unwrap().1;
+    let commands =
+        Vec::from_iter(section.split("\n## ").next().unwrap().lines().filter_map(|it| it.strip_prefix("oncekv ")));
+    assert!(commands.len() > 1);
+    for command in commands {
+        let [east_url, west_url] = [east, west].map(|site| format!("http://127.0.0.1:{}", site.port));
+        let command = command.split(" #").next().unwrap().replace("$EAST", &east_url).replace("$WEST", &west_url);
+        let ends = ["--once", "--promote", "--switch"].iter().any(|option| command.contains(option));
+        east.run(&format!("{command} {}", if ends { "" } else { "--once" })).text();
+    }
+}
+
+#[test]
+fn the_manual_s_way_to_switch_loses_no_write_that_the_source_has_acknowledged() {
+    let [east, west] = sites();
+    east.run("rule set --all --history").text();
+    let mut running = follow(&east, &west);
+    let node = east.node(1);
+    let is_saved =
+        move |number: &usize| node.send("PUT", &kv("draft"), &[], number.to_string().as_bytes()).status == 200;
+    let client =
+        thread::spawn(move || (0..).take_while(is_saved).inspect(|_| thread::sleep(Duration::from_millis(5))).count());
+    follow_manual("Switch as planned", &east, &west);
+    let saves = client.join().unwrap();
+    assert!(running.0.wait().unwrap().success() && is_locked(&east) && !is_locked(&west));
+    assert_eq!(history(&west.node(1), ""), Vec::from_iter((0..saves).rev().map(|number| format!("draft={number}"))));
+    mirror(&east, &west, "").fails_with("the source is a copy of the target");
+
+    put(&west, "draft new", "second");
+    destroy(&west, "draft", 2);
+    follow_manual("Switch as planned", &west, &east);
+    put(&east, "draft", "third");
+    assert_eq!(mirror(&east, &west, "--once").json()["sent_bytes"], 5);
+    assert_eq!(history(&west.node(1), "")[..2], ["draft=third", "draft=second"]);
+    assert_equal(&east, &west);
+}
+
+#[test]
+fn a_switch_that_has_failed_at_any_step_can_be_run_again() {
+    let [(of_east, east), (of_west, west)] = [(); 2].map(|()| Relay::with_cluster());
+    put(&east, "a", "first");
+    mirror(&east, &west, "--once").text();
+    let forbidden = || Verdict::Answer(403, serde_json::json!({ "error": "forbidden", "message": "by the test" }));
+    for (relay, words) in [
+        (&of_east, "PUT /v1/copy?"),
+        (&of_west, "DELETE /v1/copy?"),
+        (&of_east, "PUT /v1/copy/notes"),
+        (&of_east, "POST /v1/copy/write"),
+    ] {
+        at_each(relay, words, move |_| forbidden());
+        mirror(&east, &west, "--switch").fails_with("by the test");
+        relay.set(|_| Verdict::Pass);
+        assert!(is_locked(&east) || is_locked(&west), "both take writes after a failure of {words}");
+    }
+    mirror_each(&east, &west, &["--switch", "--switch"]);
+    assert!(is_locked(&east) && !is_locked(&west));
+    assert_equal(&east, &west);
+}
+
+#[test]
+fn a_switch_that_is_given_up_leaves_the_source_locked_until_it_is_promoted() {
+    let ((relay, east), [west]) = (Relay::with_cluster(), sites());
+    mirror(&east, &west, "--once").text();
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    before_next(&relay, "PUT /v1/copy?", || Verdict::PauseAfter(0, Box::new(move || _ = released.recv())));
+    let switch = Running(east.command(&line(&west, "--switch")).spawn().unwrap());
+    until("the source is locked", || is_locked(&east));
+    drop((switch, release));
+    mirror(&west, &east, "--promote").text();
+    save_each(&east, &west, "a", &["later"]);
+    assert_equal(&east, &west);
+}
+
+#[test]
+fn after_a_disaster_the_old_site_keeps_the_writes_that_never_left_it() {
+    let [mut east, west] = sites();
+    put(&east, "a b c deleted", "first");
+    mirror(&east, &west, "--once").text();
+    put(&east, "a new", "stranded");
+    remove(&east, "deleted");
+    east.stop();
+    mirror(&east, &west, "--promote").text();
+    put(&west, "a b", "second");
+    remove(&west, "c");
+    east.try_start("--nodes 1").unwrap();
+    mirror(&east, &west, "").fails_with("the target has taken over");
+    mirror(&west, &east, "--once").fails_with("has changed since");
+    assert!(is_locked(&east));
+    assert_eq!(values(&east, ["a", "b", "c", "deleted", "new"]), ["stranded", "first", "first", "-", "stranded"]);
+    assert_eq!(losses(&west, &east, ""), ["value a", "delete deleted", "value new"]);
+    overwrite(&west, &east);
+}
+
+#[test]
+fn the_old_site_follows_at_once_if_all_its_writes_had_left_it() {
+    let [east, west] = sites();
+    east.run("rule set --all --history").text();
+    save_each(&east, &west, "a b", &["1", "2", "3"]);
+    mirror(&east, &west, "--promote").text();
+    destroy(&west, "a", 2);
+    [2, 1, 0].into_iter().for_each(|place| destroy(&west, "b", place));
+    west.run("purge").text();
+    assert_eq!(mirror(&west, &east, "--once").json()["sent_bytes"], 0);
+    assert_eq!(history(&east.node(1), ""), ["a=3", "a=2"]);
+}
+
+#[test]
+fn the_sites_switch_back_after_the_first_was_rebuilt() {
+    let [east, west, rebuilt] = sites();
+    east.run("rule set --all --history").text();
+    put(&east, "a", "0");
+    mirror_each(&east, &west, &["--once", "--promote"]);
+    put(&west, "a", "1");
+    mirror_each(&west, &rebuilt, &["--once", "--switch"]);
+    put(&rebuilt, "a", "2");
+    mirror(&rebuilt, &west, "--once").text();
+    assert_eq!(history(&west.node(1), ""), ["a=2", "a=1", "a=0"]);
+}
+
+#[test]
+fn after_a_switch_a_target_keeps_no_version_that_was_replaced_just_before_a_first_rule() {
+    let [east, west] = sites();
+    put(&east, "a a/nested", "1");
+    mirror_each(&east, &west, &["--once", "--switch"]);
+    put(&west, "a", "2");
+    ["a --for 1d", "a/ --history"].iter().for_each(|rule| _ = west.run(&format!("rule set {rule}")).text());
+    put(&west, "a/nested", "2");
+    mirror(&west, &east, "--once").text();
+    assert_eq!(history(&east.node(1), ""), ["a=2", "a/nested=2", "a/nested=1"], "the source never kept the first");
+    assert_equal(&west, &east);
+}
+
+#[test]
+fn a_null_version_that_is_replaced_after_a_switch_goes_at_the_site_where_it_was_written() {
+    let [east, west] = [(); 2].map(|()| Cluster::start("--nodes 1 --set range.max_size=1MiB"));
+    let keys = "docs/a/batch docs/a/brief docs/a/folder/1 docs/a/put docs/z";
+    put(&east, keys, "null");
+    assert_eq!(bucket(&east, "PUT"), 200);
+    versioning(&east, Some("Enabled"));
+    put(&east, keys, "named");
+    east.node(1).send("PUT", &kv("docs/a/brief"), &[("Oncekv-Expires", "6s")], b"brief");
+    versioning(&east, Some("Suspended"));
+    mirror_each(&east, &west, &["--once", "--switch"]);
+    put(&west, "docs/a/put", "new");
+    west.run("rm -r docs/a/folder/").text();
+    // These part the batch's keys.
+    fill_several_ranges(&west, "docs/m/");
+    let lines = "{\"delete\":\"docs/a/batch\"}\n{\"delete\":\"docs/z\"}\n";
+    assert_eq!(west.node(1).send("POST", "/v1/batch", &[], lines.as_bytes()).status, 200);
+    until("it has expired", || values(&west, ["docs/a/brief"]) == ["-"]);
+    mirror(&west, &east, "--once").text();
+    let history = ["prefix=docs/a/", "prefix=docs/z"].map(|it| history(&east.node(1), it)).concat();
+    assert!(history.len() == 11 && !history.iter().any(|it| it.ends_with("=null")), "{history:?}");
+    assert_equal(&west, &east);
+}
