@@ -331,7 +331,10 @@ impl Leader {
         due: Version,
         rules: Arc<Rules>,
     ) -> Served<Outcome> {
-        let suspended = self.cx.env(|env| env.keep(key)).filter(|keep| keep.is_suspended);
+        // From format 7, a copy expires nothing. So a value that was copied goes as any other does.
+        let of_format_6 =
+            |env: &mut crate::env::Env| env.keep(key).filter(|_| env.formats.active() < oncekv_types::Format::SEVENTH);
+        let suspended = self.cx.env(of_format_6).filter(|keep| keep.is_suspended);
         let keep = suspended.map(|keep| oncekv_types::Keep { is_expiry: true, ..keep }.into());
         let command =
             WriteCommand { condition: Condition::version(due), keep, ..WriteCommand::new(key.clone(), Action::Delete) };

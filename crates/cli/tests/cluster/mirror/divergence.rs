@@ -127,7 +127,7 @@ fn after_a_recover_that_took_nothing_overwrite_needs_no_more_consent() {
     mirror(&source, &target, "--once").text();
     let _survivor = lose_writes(&source, || {});
     put(&source, "b", "after");
-    assert_eq!(mirror(&source, &target, "--once --overwrite").json()["keys"], 1);
+    assert_eq!(mirror(&source, &target, "--once --overwrite").json()["sent_bytes"], "after".len());
     assert_equal(&source, &target);
 }
 

@@ -25,10 +25,11 @@ fn a_copied_history_takes_no_more_room_than_its_source_s() {
     let [source, follower, latecomer] = sites();
     source.run("rule set --all --history").text();
     let (mut draft, _running) = (words(6000), follow(&source, &follower));
+    source.node(1).put("edited", &draft);
     for number in 0..300 {
         draft.insert_str(number * 97 % 20_000, "an edit");
         source.node(1).put("saved", &draft);
-        source.pipe(if number == 0 { draft.as_bytes() } else { b" and more" }, "put --append edited").text();
+        source.pipe(b" and more", "put --append edited").text();
     }
     // The first base then belongs to no version.
     destroy(&source, "saved", 299);
