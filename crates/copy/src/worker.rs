@@ -121,7 +121,8 @@ impl<T: Transport> Worker<T> {
         cut: Result<&CutView, &Error>,
         budget: Option<Duration>,
     ) -> Result<()> {
-        (part.round, part.is_whole) = (plan.round, false);
+        assert!(part.has_installed(plan.sealed()), "{part:?} would stage over the rows of round {}", plan.sealed());
+        (part.round, part.is_whole, part.installed) = (plan.round, false, plan.sealed());
         let result = match cut {
             Err(error) => Err(error.clone()),
             Ok(cut) if part.seen.as_ref().is_some_and(|seen| !seen.precedes(&cut.ranges)) => {

@@ -49,18 +49,21 @@ pub fn save_each(source: &Cluster, target: &Cluster, keys: &str, texts: &[&str])
     }
 }
 
-/// Each version's record, with its id, place and attributes, and its value.
-fn everything(cluster: &Cluster) -> Vec<u8> {
+/// Each version's record, with its id, place and attributes, and its value's checksum.
+fn everything(cluster: &Cluster) -> Vec<(Value, u64)> {
     let scan = cluster.node(1).get("/v1/scan?versions=true&values=true&attributes=true").body;
-    let mut rows = scan[..memchr::memmem::rfind(&scan, b"{\"done\"").unwrap()].to_vec();
-    // A copy may know of more values with one date than its source does.
-    while let Some(at) = memchr::memmem::find(&rows, SHARED) {
-        rows.drain(at..at + SHARED.len());
+    let (mut rest, mut rows) = (&scan[..], Vec::new());
+    loop {
+        let (line, after) = rest.split_at(memchr::memchr(b'\n', rest).unwrap() + 1);
+        let mut record: Value = serde_json::from_slice(line).unwrap();
+        let Some(size) = record["size"].as_u64().map(|size| size as usize) else { return rows };
+        // A copy may know of more values with one date than its source does. And a record with no id has the null one.
+        let null = format!("{}{}", oncekv_api::NULL_ID, record["version"].as_str().unwrap());
+        record.as_object_mut().unwrap().retain(|name, field| name != "modified_shared" && *field != *null);
+        rows.push((record, oncekv_types::checksum(&after[..size])));
+        rest = &after[size + 1..];
     }
-    rows
 }
-
-const SHARED: &[u8] = b",\"modified_shared\":true";
 
 fn rules(site: &Cluster) -> Value {
     site.node(1).get("/v1/rules").json()["rules"].take()
@@ -68,13 +71,10 @@ fn rules(site: &Cluster) -> Value {
 
 #[track_caller]
 fn assert_equal(one: &Cluster, other: &Cluster) {
-    let records = |site: &Cluster| {
-        let mut lines = site.node(1).get("/v1/scan?versions=true").lines();
-        lines.pop();
-        (lines, rules(site))
-    };
-    assert_eq!(records(one), records(other));
-    assert!(everything(one) == everything(other));
+    assert_eq!(rules(one), rules(other));
+    let [one, other] = [one, other].map(everything);
+    one.iter().zip(&other).for_each(|(one, other)| assert_eq!(one, other));
+    assert_eq!(one.len(), other.len());
 }
 
 fn is_locked(site: &Cluster) -> bool {

@@ -134,7 +134,6 @@ fn a_promotion_finishes_the_install_of_a_round_that_was_sealed() {
     batch(source.node(1), [moving("old", "new"), putting("a", "second")]);
     told.recv().unwrap();
     drop((running, told));
-    eprintln!("{} {}", source.read("mirror.log"), source.read("mirror.err"));
     assert_eq!(values(&target, ["a", "new"]), ["first", "-"]);
     mirror(&source, &target, "--promote").text();
     assert_equal(&source, &target);
