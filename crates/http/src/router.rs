@@ -160,7 +160,7 @@ pub static ROUTES: &[Route] = {
         mirrored("PUT", "/v1/copy/notes", WriteCopyNote, "mirror_notes").with_query().body(copy::MAX_NOTE_BYTES),
         read("POST", "/v1/copy/read", ReadForCopy, "mirror_read").body(2 * copy::MAX_RECORD_BYTES),
         mirrored("POST", "/v1/copy/write", WriteToCopy, "mirror_write").body(STAGED_BYTES),
-        mirrored("PUT", "/v1/copy/value", StageLarge, "mirror_write").body(MAX_VALUE_BYTES),
+        mirrored("PUT", "/v1/copy/value", StageLarge, "mirror_write"),
         admin("GET", "/v1/registries", ExportRegistries).by(Role::ReadOnly),
         admin("PUT", "/v1/registries", RestoreRegistries).by(Role::ReadWrite).body(MAX_VALUE_BYTES),
         polled("/v1/last-restore", LastRestore).audited(Some(AuditLevel::All)).with_query(),

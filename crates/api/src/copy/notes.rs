@@ -61,7 +61,7 @@ pub struct Plan {
     /// [`Notes::eras`], when that was taken.
     #[n(8)]
     pub eras: u64,
-    #[n(9)]
+    #[cbor(n(9), decode_with = "format::strict")]
     pub seal: Option<Seal>,
     /// The time of the seal before that, which every part has installed.
     #[n(10)]
@@ -69,7 +69,7 @@ pub struct Plan {
     /// Digests of the source's rules and buckets, and of the target's once it had been given those.
     #[n(11)]
     pub settings: Option<(u64, u64)>,
-    #[n(12)]
+    #[cbor(n(12), decode_with = "format::strict")]
     pub base: Option<Base>,
 }
 

@@ -12,12 +12,12 @@ use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use serde_json::{Value, json};
 use std::time::Duration;
 
-fn bucket(site: &Cluster, method: &str) -> u16 {
+pub fn bucket(site: &Cluster, method: &str) -> u16 {
     site.node(1).s3(Node::OPEN, method, "/docs", &[], b"").status
 }
 
 /// Puts the bucket's versioning if there is a body, and otherwise gets it.
-fn versioning(site: &Cluster, body: Option<&str>) -> String {
+pub fn versioning(site: &Cluster, body: Option<&str>) -> String {
     let (s3, hour) = (Node { port: site.node(1).s3_port() }, Duration::from_secs(3600));
     let (endpoint, key) = (format!("http://127.0.0.1:{}", s3.port), Credentials::new(Node::OPEN.0, Node::OPEN.1));
     let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, "docs", "us-east-1").unwrap();

@@ -1,5 +1,6 @@
 //! Every route, with every role, and with every number at and past its limits.
 
+mod copies;
 mod extremes;
 mod mirrors;
 
@@ -47,7 +48,7 @@ impl Guarded {
 /// As the manual has it.
 fn least_role(method: &str, path: &str) -> &'static str {
     match (method, path.trim_start_matches("/v1").split('/').nth(1).unwrap()) {
-        _ if path == "/v1/mirror/read" => "read-only",
+        _ if ["/v1/mirror/read", "/v1/copy/read"].contains(&path) => "read-only",
         (
             "GET" | "HEAD",
             "kv" | "scan" | "routes" | "status" | "metrics" | "mirror" | "copy" | "registries" | "last-restore",

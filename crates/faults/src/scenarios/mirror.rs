@@ -1,6 +1,7 @@
 //! A mirror in three processes that die and freeze, between two secure clusters that are both under faults.
 //!
-//! Each key has one writer, which notes its states in order. What readers see at the target must follow that order.
+//! Each key has one writer, which notes its states in order. What readers see at the target must follow that order. Another
+//! writer gives a *ledger*'s keys one number in each batch. The target is promoted now and then, and must then have one number too.
 
 use super::large::large_put;
 use crate::{
@@ -21,7 +22,10 @@ use std::{
     collections::BTreeMap,
     fs::File,
     process::{Child, Command},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
@@ -29,6 +33,10 @@ use std::{
 const PREFIX: &str = "mirrored/";
 const WRITERS: usize = 6;
 const KEYS: usize = 300;
+/// The ledger has a key beside each of these, and so in many ranges.
+const LEDGER: [usize; 6] = [0, 7, 40, 120, 210, 299];
+/// The first keeps its versions for long enough that the sites can be compared. The next erases some all the time.
+const RULES: [(&str, &str); 2] = [("1", r#"{"history":{}}"#), ("0", r#"{"history":{"for":"4s"}}"#)];
 
 /// The states that each key has gone through. All begin absent.
 #[derive(Default)]
@@ -47,7 +55,7 @@ impl States {
         let mut found = BTreeMap::from_iter((0..=KEYS).map(|number| (key(number), None)));
         for entry in client.scan(&ScanPlan::whole(PREFIX)).context("a scan failed")? {
             if let Entry::Item { key, seen } = entry {
-                found.insert(key, Some(seen));
+                found.entry(key).and_modify(|state| *state = Some(seen));
             }
         }
         // The target's own record has none of the writes.
@@ -80,6 +88,35 @@ fn write(client: &Client, change: &Change, written: &States) -> Result<()> {
     let found = client.must_get(&change.key)?;
     written.note(&change.key, found.map(|found| Seen::with_bytes(found.version, &found.bytes)));
     Ok(())
+}
+
+fn ledger_keys() -> [String; LEDGER.len()] {
+    LEDGER.map(|number| key(number) + "-ledger")
+}
+
+/// It needs no answer, since any number will do.
+fn write_ledger(client: &Client, number: u64) -> Result<String> {
+    let put = |key| format!("{}\n{number:09}\n", serde_json::json!({ "put": key, "size": 9 }));
+    client.call_with("POST", "/v1/batch", &ledger_keys().map(put).concat())
+}
+
+/// Promotes the target, as if its source were lost, checks what it has, and makes it a copy again.
+fn drill(command: &impl Fn() -> Command, target: &Client) -> Result<()> {
+    let run = |options: &[&str]| eventually(DEADLINE, || output_of(command().args(options)));
+    let promotion: serde_json::Value = serde_json::from_str(&run(&["--promote", "--yes", "--json"])?)?;
+    ensure!(promotion["is_whole"] == true, "a promotion gave {promotion}");
+    let number = |key: &String| eventually(DEADLINE, || target.at_next().call("GET", &format!("/v1/kv/{key}")));
+    let numbers = ledger_keys().iter().map(number).collect::<Result<Vec<_>>>()?;
+    ensure!(numbers.iter().all(|number| *number == numbers[0]), "a promoted target has half of a batch: {numbers:?}");
+    // Its rule may have erased versions meanwhile.
+    run(&["--once", "--resume", "--overwrite", "--yes"]).map(drop)
+}
+
+/// The records of the versions that no rule erases.
+fn lasting_versions(client: &Client) -> Result<Vec<String>> {
+    let scan =
+        eventually(DEADLINE, || client.call("GET", &format!("/v1/scan?versions=true&prefix={PREFIX}{}", RULES[0].0)))?;
+    Ok(scan.lines().filter(|line| line.starts_with("{\"key\"")).map(String::from).collect())
 }
 
 /// It is killed when dropped.
@@ -115,7 +152,24 @@ pub fn mirror(bench: &Bench, time: Duration) -> Result<()> {
 
 fn mirror_under_faults(source: &mut Trial, target: &mut Trial, time: Duration) -> Result<()> {
     let (written, seen, command) = (Arc::<States>::default(), Arc::<States>::default(), command(source, target));
-    let mut crowd = Crowd::default();
+    for (prefix, rule) in RULES {
+        source.until(|client| client.call_with("PUT", &format!("/v1/rules/{PREFIX}{prefix}"), rule))?;
+    }
+    source.until(|client| write_ledger(client, 0))?;
+    eventually(DEADLINE, || output_of(command().arg("--once")))?;
+    let (mut crowd, mut keeper, mut number) = (Crowd::default(), source.client.sibling(WRITERS), 0);
+    crowd.add(move || {
+        (keeper, number) = (keeper.at_next(), number + 1);
+        let _it_may_be_down = write_ledger(&keeper, number);
+        thread::sleep(Duration::from_millis(30));
+    });
+    let (client, of_drills, drills) = (target.client.clone(), command.clone(), Arc::<AtomicUsize>::default());
+    let (mut rng, counted) = (SmallRng::seed_from_u64(source.rng.random()), drills.clone());
+    crowd.add(move || {
+        thread::sleep(Duration::from_millis(rng.random_range(3000..12_000)));
+        drill(&of_drills, &client).unwrap_or_else(|error| client.record.wrong(format_args!("{error:#}")));
+        counted.fetch_add(1, Relaxed);
+    });
     for id in 0..WRITERS {
         let (client, mut rng) = (source.client.sibling(id), SmallRng::seed_from_u64(source.rng.random()));
         let written = written.clone();
@@ -151,10 +205,10 @@ fn mirror_under_faults(source: &mut Trial, target: &mut Trial, time: Duration) -
                 kill_process(Pid::from_child(child), signal).expect("it has not been waited for");
                 thread::sleep(Duration::from_millis(rng.random_range(0..most_ms)));
             }
-            // It refuses to start while a site is down.
+            // It ends once the target is promoted, and refuses to start until it is a copy again.
             let exit = child.try_wait().expect("it is our child");
             exit.iter()
-                .filter(|exit| exit.code() != Some(1))
+                .filter(|exit| !matches!(exit.code(), Some(0 | 1)))
                 .for_each(|exit| record.wrong(format_args!("a mirror ended with {exit}")));
             running.take_if(|_| exit.is_some() || rng.random_bool(0.3));
         });
@@ -168,7 +222,13 @@ fn mirror_under_faults(source: &mut Trial, target: &mut Trial, time: Duration) -
     let report = output_of(command().arg("--once"))?;
     eventually(DEADLINE, || seen.note_scan(&target.client))?;
     let changes = seen.check_against(&written)?;
-    source
-        .say(format_args!("{changes} changes were seen at the target. {}", report.lines().last().unwrap_or_default()));
+    let [kept, copied] = [&source.client, &target.client].map(lasting_versions);
+    let (kept, copied, drills) = (kept?, copied?, drills.load(Relaxed));
+    ensure!(kept == copied, "the target has other versions than its source: {} for {}", copied.len(), kept.len());
+    let report = report.lines().last().unwrap_or_default();
+    source.say(format_args!(
+        "{changes} changes and {} versions were seen at the target, in {drills} drills. {report}",
+        kept.len()
+    ));
     Ok(())
 }

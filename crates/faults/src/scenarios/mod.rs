@@ -79,7 +79,7 @@ pub enum Scenario {
     Backups,
     /// The same, with 25 s of faults
     BackupsBriefly,
-    /// A mirror's target never goes back and ends equal, under faults of both sites and of its processes. Takes minutes
+    /// A mirror's target never goes back, is whole when promoted and ends equal, under faults of both sites and of its processes. Takes minutes
     Mirror,
     /// The same, with 20 s of faults
     MirrorBriefly,

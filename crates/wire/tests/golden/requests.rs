@@ -163,6 +163,7 @@ fn requests() {
         Request::Receipt { key: key(), idempotency_key: "i".into() },
         Request::ScanChanges { scan: Scan::of(span()), since: Some(point()), page: PAGE_SIZE },
         Request::AwaitChange { span: span(), since: point() },
+        Request::Cut(CutRequest::Open(span())),
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -178,6 +179,29 @@ fn range_stamps(last: u64) -> oncekv_types::RangeStamps {
         skips: Default::default(),
         history_horizon: None,
     }
+}
+
+const SNAPSHOT: SnapshotId = SnapshotId { node: NodeId(5), part: UNIQUE };
+
+fn cut_view() -> CutView {
+    let ranges = vec![RangeStamps { history_horizon: Some(Stamp(4)), ..range_stamps(3) }];
+    CutView { cursor: cursor(), snapshots: vec![(span(), SNAPSHOT)], ranges, later: vec![range_stamps(6)] }
+}
+
+#[test]
+fn what_a_copy_asks_of_a_cut() {
+    let mut golden = Golden::default();
+    golden.variants([
+        CutRequest::Open(span()),
+        CutRequest::View { cursor: cursor(), span: span() },
+        CutRequest::List { snapshot: SNAPSHOT, selections: vec![Selection { span: span(), after: Some(Stamp(1)) }] },
+        CutRequest::Read {
+            snapshot: SNAPSHOT,
+            values: vec![WantedValue { position: key(), has_base: true }],
+            room_bytes: 2,
+        },
+    ]);
+    insta::assert_snapshot!(golden);
 }
 
 fn point() -> Point {
@@ -254,6 +278,7 @@ fn answers() {
         Response::Found { item: item(), value: Some(value()) },
         Response::Bound(oncekv_types::Bound::Empty),
         Response::Installed(oncekv_types::Installed::Stale),
+        Response::Cut(cut_view().into()),
         Response::Absent,
         Response::Changed,
         Response::ClocksLeapt(6),

@@ -1,15 +1,11 @@
 //! A target has its source's rules and buckets, and follows none until it is promoted.
 
 use super::*;
-use crate::{restored_histories::at_each, versions::history};
+use crate::{copied_rules::bucket, restored_histories::at_each, versions::history};
 use serde_json::json;
 use std::{sync::mpsc, thread, time::Duration};
 
 const SETTINGS: &str = "PUT /v1/copy/settings";
-
-pub fn bucket(site: &Cluster, method: &str) -> u16 {
-    site.node(1).s3(Node::OPEN, method, "/docs", &[], b"").status
-}
 
 /// Sets it to this status, or else gets it.
 pub fn versioning(site: &Cluster, status: Option<&str>) -> String {

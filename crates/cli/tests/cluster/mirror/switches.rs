@@ -2,10 +2,11 @@
 
 use super::{
     divergence::{losses, overwrite},
-    rules::{bucket, versioning},
+    rules::versioning,
     *,
 };
 use crate::{
+    copied_rules::bucket,
     restored_histories::at_each,
     versions::{destroy, history},
 };

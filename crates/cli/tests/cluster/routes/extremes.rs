@@ -123,9 +123,14 @@ fn a_body_past_its_route_s_limit_is_refused_unread() {
         "/v1/repair/resume",
         "/v1/formats/",
         "/v1/kv/",
+        "/v1/copy/value",
     ];
     for route in ROUTES.iter().filter(|it| ["PUT", "POST"].contains(&it.method) && !takes_none.contains(&it.path)) {
-        let query = if route.path == "/v1/delete-prefix" { "?prefix=z" } else { "" };
+        let query = match route.path {
+            "/v1/delete-prefix" => "?prefix=z",
+            "/v1/copy/notes" => "?name=z",
+            _ => "",
+        };
         let line = format!("{} {}{query}", route.method, route.path);
         let status = |bytes| {
             let headers = format!(

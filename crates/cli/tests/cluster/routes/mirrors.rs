@@ -1,4 +1,4 @@
-//! A mirror's routes give a key nothing that it lacks on the others.
+//! The routes of release 0.6.0's mirror give a key nothing that it lacks on the others.
 
 use super::Guarded;
 use crate::{deltas::words, harness::until};

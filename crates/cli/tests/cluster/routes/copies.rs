@@ -1,0 +1,91 @@
+//! A copy's routes give a key nothing that it lacks on the others.
+
+use super::Guarded;
+use crate::deltas::words;
+use bytes::Bytes;
+use oncekv_api::{EDITS, copy::*};
+use oncekv_types::{
+    Content, CutView, Install, Installing, Key, Point, Row, Selection, Space, Span, Stage, Stamp, Value, WantedValue,
+};
+
+fn span(prefix: &str) -> Span {
+    Span::prefix(Key::new(Space::User, prefix))
+}
+
+fn read(node: &Guarded, token: &str, read: &Read) -> (u16, Bytes) {
+    let answer = node.send(token, "POST /v1/copy/read", &[], Bytes::from(Records::of(read)));
+    (answer.status, answer.body.into())
+}
+
+fn open_cut(node: &Guarded, token: &str, prefix: &str) -> CutView {
+    take_record(&mut read(node, token, &Read::Cut { span: span(prefix), stays_open: true }).1, usize::MAX).unwrap()
+}
+
+fn values(cut: &CutView, position: Key, has_base: bool) -> Read {
+    Read::Values { snapshot: cut.snapshots[0].1, values: vec![WantedValue { position, has_base }], room_bytes: 1 << 20 }
+}
+
+#[test]
+fn a_cut_of_all_keys_shows_a_reader_of_one_prefix_nothing_beyond_that() {
+    let node = Guarded::start();
+    node.run("rule set --all --history").text();
+    ["a", "a", "a%00b", "zoe/k"]
+        .iter()
+        .for_each(|key| _ = node.send(&node.admin, &format!("PUT /v1/kv/{key}"), &[], "text"));
+    let (cut, reader) = (open_cut(&node, &node.admin, ""), node.key("read-only", "ada/"));
+    let (snapshot, other) = (cut.snapshots[0].1, Key::user("zoe/k").unwrap());
+    let list = |prefix| Read::List(snapshot, vec![Selection { span: span(prefix), after: None }]);
+    let refused = [
+        Read::Cut { span: span(""), stays_open: false },
+        Read::View(cut.cursor.clone(), span("zoe/")),
+        Read::Close(cut.cursor.clone()),
+        list("zoe/"),
+        values(&cut, other.clone(), false),
+        Read::Large(snapshot, other),
+    ];
+    refused.iter().for_each(|request| assert_eq!(read(&node, &reader, request).0, 403, "{request:?}"));
+    assert_eq!(read(&node, &reader, &list("ada/")).0, 200);
+    assert_eq!(node.send(&reader, "GET /v1/copy/notes?prefix=zoe/", &[], "").status, 403);
+
+    // The history of `a` lies among the keys that begin with it and a zero byte.
+    let created = node.send(&node.admin, "POST /v1/keys", &[], r#"{"role":"read-only","prefix":"a\u0000"}"#).json();
+    let page: RowPage =
+        take_record(&mut read(&node, created["token"].as_str().unwrap(), &list("a\0")).1, usize::MAX).unwrap();
+    assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| entry.position.name())), ["a\0b"]);
+}
+
+#[test]
+fn only_an_owner_of_a_key_stages_installs_or_fences_it() {
+    let (node, value) = (Guarded::start(), Value::new("other".into()));
+    let (row, content) = (Row { size_bytes: 5, ..Row::default() }, Content::whole(value));
+    let stage =
+        Stage { ticket: Stamp(u64::MAX), round: 1, order: None, row: Some(row), content: Some(content), guard: None };
+    let mut staging = Records::of(&Change::Stage);
+    staging.push(&(Key::user("zoe/k").unwrap(), &stage), stage.content.as_ref());
+    let install = Change::Install(Install::new(span("zoe/"), Point::NOW, Installing::UpTo(1)).into());
+    let tokens = [node.key("read-write", "zoe/"), node.key("owner", "ada/"), node.key("owner", "zoe/")];
+    for body in [staging, Records::of(&install), Records::of(&Change::Fence(span("zoe/")))].map(Bytes::from) {
+        let status = |token: &String| node.send(token, "POST /v1/copy/write", &[], body.clone()).status;
+        assert_eq!(tokens.each_ref().map(status), [403, 403, 200]);
+        assert_eq!(node.send(&tokens[2], "POST /v1/copy/write", &[], body.slice(..body.len() - 1)).status, 400);
+    }
+    assert_eq!(node.send(&tokens[1], "PUT /v1/copy/notes?prefix=zoe/&name=plan", &[], "x").status, 403);
+}
+
+#[test]
+fn a_copy_s_read_has_no_text_that_edits_removed() {
+    let node = Guarded::start();
+    let mut version = node.send(&node.admin, "PUT /v1/kv/private", &[], words(2000)).header("etag").to_owned();
+    for edit in ["0 0 10\nbetween us", "0 10 0\n"] {
+        let headers = [("Content-Type", EDITS), ("If-Match", &version)];
+        version = node.send(&node.admin, "PATCH /v1/kv/private", &headers, edit).header("etag").to_owned();
+    }
+    node.send(&node.admin, "POST /v1/batch", &[], r#"{"copy":"private","to":"public"}"#);
+    let reader = node.key("read-only", "public");
+    let (cut, key) = (open_cut(&node, &reader, "public"), Key::user("public").unwrap());
+    let list = Read::List(cut.snapshots[0].1, vec![Selection { span: span("public"), after: None }]);
+    for request in [list, values(&cut, key.clone(), true), values(&cut, key, false)] {
+        let (status, body) = read(&node, &reader, &request);
+        assert_eq!((status, memchr::memmem::find(&body, b"between us")), (200, None), "{request:?}");
+    }
+}
