@@ -14,7 +14,7 @@ use crate::{ms, secs};
 use bytes::Bytes;
 use futures_util::future::{join_all, join4};
 use http::Request;
-use oncekv_copy::{Error, Promotion, Unsealed, Until, promote};
+use oncekv_copy::{Error, Overwrite, Promotion, Unsealed, Until, promote};
 use serde_json::Value;
 use std::{
     cell::{Cell, RefCell},
@@ -176,7 +176,11 @@ impl Operator {
         let note = |loss: oncekv_copy::Loss| {
             listed.borrow_mut().extend(loss.row.map(|row| (loss.key.name().into_owned(), row.version.to_string())));
         };
-        let overwrite = pair.command("mirror --overwrite", async |mirror| mirror.overwrite(false, &note).await).await;
+        let overwrite = pair
+            .command("mirror --overwrite", async |mirror| {
+                mirror.overwrite(Overwrite { gives_up: false, resumes: true }, &note).await
+            })
+            .await;
         for (key, version, _) in &own {
             let is_listed = listed.borrow().contains(&(key.to_string(), version.to_string()));
             assert!(is_listed, "erased unasked: --overwrite has not listed {version} of {key}, but {listed:?}");
@@ -188,7 +192,11 @@ impl Operator {
             Err(Error::WouldLose(_)) => {
                 client.hit("sites: --overwrite refused");
                 check_kept("an --overwrite that refused").await;
-                let forced = pair.command("mirror --overwrite --yes", async |it| it.overwrite(true, drop).await).await;
+                let forced = pair
+                    .command("mirror --overwrite --yes", async |it| {
+                        it.overwrite(Overwrite { gives_up: true, resumes: true }, drop).await
+                    })
+                    .await;
                 forced.unwrap_or_else(|error| panic!("false divergence: --overwrite --yes got: {error}"));
             }
             Err(error) => panic!("false divergence: --overwrite got: {error}"),
