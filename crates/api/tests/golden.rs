@@ -7,8 +7,13 @@ use oncekv_types::{Cursor, NodeId, Point, Stamp};
 #[test]
 fn a_copy_s_notes() {
     let (mut golden, point) = (Golden::default(), |stamp| Point::remembered_after(Stamp(stamp)));
-    let divergences =
-        [Divergence::Unrelated, Divergence::TargetChanged, Divergence::SourceLostWrites, Divergence::Unlocked];
+    let divergences = [
+        Divergence::Unrelated,
+        Divergence::TargetChanged,
+        Divergence::SourceLostWrites,
+        Divergence::Unlocked,
+        Divergence::EarlierMirror,
+    ];
     let joining = State::Joining { overwrites: true };
     let cut = RoundCut::Open { cursor: Cursor { node: NodeId(1), scan: UNIQUE, next: key() }, budget_ms: 2 };
     golden.variants([Origin::Cluster([1; 16]), Origin::Backups]).variants(divergences);

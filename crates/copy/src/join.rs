@@ -143,6 +143,7 @@ pub(crate) async fn begin<T: Transport>(
     // The parts of a plan that `recover` has lost may still be there.
     let generation = notes.parts.keys().map(|name| name.0).fold(generation.max(later_than), u64::max) + 1;
     let mut plan = Plan::new(source, generation, notes.now_unix_ms.max(round + 1), notes.eras);
+    plan.follows_earlier_mirror = notes.earlier_source == Some(source);
     fill(&mut plan);
     let version = target.write_note(&Note::Plan(plan.clone().into()), notes.plan.as_ref().map(|it| it.version)).await?;
     Ok(Noted { note: plan, version, unix_ms: notes.now_unix_ms })
@@ -170,6 +171,7 @@ async fn prepare_mirror<T: Transport>(target: &Site<T>, name: &str, notes: &Note
         Some(base) if !has_changed(target, Some(&base.target)).await? => (State::Following, Some(base.source.clone())),
         _ if !has_changed(target, None).await? => (State::Following, None),
         Some(_) => (State::Diverged(Divergence::TargetChanged), None),
+        None if plan.note.follows_earlier_mirror => (State::Diverged(Divergence::EarlierMirror), None),
         None => (State::Diverged(Divergence::Unrelated), None),
     };
     let follow = |plan: &mut Plan| {

@@ -1,7 +1,7 @@
 //! What an operator can ask of a mirror.
 
 use crate::{
-    Error, Loss, Progress, Promotion, Result, Site, Transport, Unsealed,
+    Divergence, Error, Loss, Progress, Promotion, Result, Site, Transport, Unsealed,
     changes::Change,
     join::{Consent, Sites, begin, join},
     overwrite::list_losses,
@@ -216,7 +216,8 @@ impl<T: Transport> Mirror<T> {
             return Err(Error::Promoted);
         }
         // A refusal should leave a site that is in use as it is.
-        if !gives_up && sites.own().is_none_or(|plan| plan.state == State::Promoted) {
+        let is_unlocked = |plan: &Plan| matches!(plan.state, State::Promoted | State::Diverged(Divergence::Unlocked));
+        if !gives_up && sites.own().is_none_or(is_unlocked) {
             list(&sites).await?;
         }
         let mut sites = self.join(consent).await?;

@@ -38,12 +38,11 @@ pub(crate) async fn list_losses<T: Transport>(
 ) -> Result<Point> {
     let (theirs, own) = (source.stamps(&source.span()).await?, target.open_cut(&target.span()).await?);
     let state = sites.own().map(|plan| plan.state);
-    let mut has_lost = state == Some(State::Diverged(Divergence::SourceLostWrites));
+    let is_upgraded = state == Some(State::Diverged(Divergence::EarlierMirror)) || sites.here.earlier_source.is_some();
     // The source has had all that the target had then. Whatever it lacks of that, its own clients have removed.
     let since = match sites.base() {
         Some(Base { source: SourceState::Cut(point), target }) => {
-            has_lost |= !point.precedes(&theirs.ranges);
-            Some(target).filter(|target| !has_lost && target.precedes(&own.ranges))
+            Some(target).filter(|target| point.precedes(&theirs.ranges) && target.precedes(&own.ranges))
         }
         _ => None,
     };
@@ -58,7 +57,7 @@ pub(crate) async fn list_losses<T: Transport>(
                 None => is_change(entry) && !entry.position.is_in_history(),
             });
             let theirs = rows_of(source, page.iter().map(|entry| entry.position.client_key()).collect()).await?;
-            page.into_iter().filter_map(|entry| loss(entry, &theirs, has_lost)).for_each(&mut *each);
+            page.into_iter().filter_map(|entry| loss(entry, &theirs, is_upgraded)).for_each(&mut *each);
         }
         Ok(())
     };
@@ -78,7 +77,7 @@ async fn rows_of<T: Transport>(site: &Site<T>, keys: BTreeSet<Key>) -> Result<BT
     Ok(rows)
 }
 
-fn loss(entry: Entry, source: &BTreeMap<Key, Vec<Row>>, has_lost: bool) -> Option<Loss> {
+fn loss(entry: Entry, source: &BTreeMap<Key, Vec<Row>>, is_upgraded: bool) -> Option<Loss> {
     let (key, Entry { position, row, is_mirrored, .. }) = (entry.position.client_key(), entry);
     let theirs = source.get(&key).map_or(&[][..], Vec::as_slice);
     let current = theirs.first().filter(|row| row.replaced_unix_ms.is_none());
@@ -89,9 +88,9 @@ fn loss(entry: Entry, source: &BTreeMap<Key, Vec<Row>>, has_lost: bool) -> Optio
         }
         Some(_) if position.is_staged_row() => LossKind::Staged,
         Some(_) if position.is_in_history() => LossKind::Version,
-        // It came from the source, whose clients have replaced it since. So the target is only behind.
+        // The target is only behind: the earlier mirror would have replaced it next.
         Some(own)
-            if is_mirrored && !has_lost && current.is_some_and(|it| it.modified_unix_ms > own.modified_unix_ms) =>
+            if is_mirrored && is_upgraded && current.is_some_and(|it| it.modified_unix_ms > own.modified_unix_ms) =>
         {
             return None;
         }

@@ -71,6 +71,9 @@ pub struct Plan {
     pub settings: Option<(u64, u64)>,
     #[cbor(n(12), decode_with = "format::strict")]
     pub base: Option<Base>,
+    /// The prefix was a target of release 0.6.0's mirror, from this source, until this plan began.
+    #[n(13)]
+    pub follows_earlier_mirror: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -112,6 +115,9 @@ pub enum Divergence {
     #[n(3)]
     #[error("`recover` has taken its lock away, so clients may have written to it")]
     Unlocked,
+    #[n(4)]
+    #[error("the mirror of release 0.6.0 has filled it, and let it have writes and versions of its own")]
+    EarlierMirror,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
@@ -307,6 +313,7 @@ impl Plan {
             installed_unix_ms,
             settings,
             base,
+            follows_earlier_mirror: false,
         }
     }
 

@@ -36,6 +36,15 @@ fn a_target_with_keys_of_its_own_stays_in_use_until_those_are_given_up() {
 }
 
 #[test]
+fn overwrite_lists_a_value_that_came_from_another_source_though_this_one_has_a_later() {
+    let [first, second, target] = sites();
+    save_each(&first, &target, "a", &["last copy"]);
+    mirror(&first, &target, "--promote").text();
+    put(&second, "a", "later");
+    assert_eq!(losses(&second, &target, ""), ["value a"]);
+}
+
+#[test]
 fn a_target_that_was_restored_from_its_source_s_backup_keeps_the_bytes_that_it_has() {
     let [source, target] = sites();
     source.run("rule set --all --history").text();
