@@ -181,14 +181,18 @@ fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<Lead> {
     (lead.stays(env) && !deposed).then_some(lead)
 }
 
-/// Whom to ask for the key's route: a member, and now and then any node too, in case all the members have changed.
+/// Whom to ask for the key's route: a member, or all if it has no leader, and now and then any node too, in case all the members have changed.
 fn informants(env: &mut Env, key: &Key) -> Vec<NodeId> {
     let members = env.routes.find(key).into_iter().flat_map(|route| route.range.nodes());
     let members: Vec<_> = members.filter(|&node| node != env.id).collect();
     members.iter().for_each(|&node| env.peers.watch(node));
-    let member = members.into_iter().filter(|&node| env.peers.is_up(node)).choose(&mut env.rng);
+    let mut up = Vec::from_iter(members.into_iter().filter(|&node| env.peers.is_up(node)));
+    let member = up.iter().copied().choose(&mut env.rng);
     let anyone = env.peers.iter().map(|(node, _)| node).choose(&mut env.rng);
-    member.into_iter().chain(anyone.filter(|_| member.is_none() || env.peers.tick().is_multiple_of(4))).collect()
+    // Just after a split, a member that has yet to apply it would answer at once, with the route from before.
+    let is_unled = env.routes.find(key).is_some_and(|route| route.leader.is_none());
+    up.retain(|&node| is_unled || Some(node) == member);
+    up.into_iter().chain(anyone.filter(|_| member.is_none() || env.peers.tick().is_multiple_of(4))).collect()
 }
 
 fn any_reader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<NodeId> {
