@@ -84,6 +84,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Making the code easier to change](ease-of-change.md) | Status and requests leave `types`; derived timeouts, assertions and a quick check |
 | [Back-pressure](back-pressure.md) | One rule for slow followers, and a reason for every wait |
 | [Proving a disk old](old-disks.md) | A witness that is ahead, or a peer that has heard more, opens a gap |
+| [A witness that a move leaves behind](old-witnesses.md) | A vouch for a disk that has moved waits, and a node with a witness asks for successors after a long absence |
 | [Limits that are no bugs](limits.md) | Which known issues no system could fix, and the two that could be narrowed |
 
 ## Placement

@@ -69,3 +69,16 @@ an operator. A longer wait for x only moves the line. To spare x only if a node 
 
 One history is left: clocks that have been slow ever since the founding or the last acceptance, and are set right during the first reboot of all. It looks just like right clocks and a longer outage, which is
 the one history that the plain command is for. To refuse it is to remove that command, and leave only `--early`.
+
+## A vouch for a disk that has moved, beside a node that is only cut off
+
+The second row of the first table said that a disk which goes back with its witness has no fix. That spoke of a snapshot with memory, and [missed a witness that a move leaves behind](old-witnesses.md). That is fixed,
+but for one history, in which the operator's word is now untrue.
+
+| History | The right answer |
+|---|---|
+| n1 and n2 crash, and stay down for two minutes. n1 starts again, with its witness. n3 has run all the while, and heard neither | Serve. Only crashes have happened, and the range has its majority |
+| n3 is cut off, and n1 moves. An operator vouches, and n1 and n2 commit a put. n2 crashes, n1 goes back to its disk and machine from before the move, and reaches n3 | Refuse |
+
+n1 and n3 have the same disks, memory and clocks in both. A refusal is safe in both, but breaks the promise that two of three serve, with nothing but crashes. The second needs an operator's command. So that command has the
+condition instead, as `recover` does: for a disk that has moved, the missing nodes must be stopped. It checks that as far as it can, by calling their addresses for clients.

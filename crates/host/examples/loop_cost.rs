@@ -63,6 +63,7 @@ impl Cluster {
             let disk = RealDisk::open(&path, DiskId(rand::random()), 32 << 20)?;
             let start = Start {
                 machine_time: None,
+                machine: 0,
                 forgotten: Default::default(),
                 boot,
                 known: founders.iter().map(|(info, _)| info.clone()).collect(),

@@ -18,7 +18,7 @@ use crate::{
 };
 use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
-use oncekv_storage::disk::DiskError;
+use oncekv_storage::disk::{Disk, DiskError};
 use oncekv_types::Format;
 use std::{io, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, runtime::Handle, task::spawn_blocking, time::sleep};
@@ -175,6 +175,7 @@ impl Site {
         let genesis = membership.as_ref().map(|membership| membership.charter.genesis.clone());
         let start = Start {
             machine_time: self.began.machine_time(),
+            machine: disk::witness_place(&settings.info.host),
             boot: peers.boot,
             known,
             genesis,
@@ -184,7 +185,7 @@ impl Site {
         let mut node = Node::open(settings, disk.clone(), start, self.began.now()).inspect_err(|_| disk.close())?;
         let has_run = membership.is_none();
         membership.map(|it| self.folder.enrol(it.charter, formats, it.lineage)).transpose()?;
-        self.extend_lineage(&mut node, peers, has_run).inspect_err(|_| disk.close())?;
+        self.extend_lineage(&mut node, &disk, peers, has_run).inspect_err(|_| disk.close())?;
         // For a cluster that grew under an earlier release, or while the settings named other nodes.
         if let Some(Err(error)) = crate::growth_note::GrowthNote::of(&self.config).map(|note| note.update(&self.folder))
         {
@@ -198,15 +199,16 @@ impl Site {
     }
 
     /// Call it before the node does anything. Members that call in time spare an old copy a history of its own.
-    fn extend_lineage(&self, node: &mut Node, peers: &Peers, has_run: bool) -> Result<()> {
+    fn extend_lineage(&self, node: &mut Node, disk: &RealDisk, peers: &Peers, has_run: bool) -> Result<()> {
         let (epoch, number) = (node.epoch(), rand::random());
         if self.folder.formats().active < Format::OLDEST {
             let alone_in = node.footing().is_alone.then_some(epoch);
             self.with_room(|| self.folder.finish_raising(alone_in))?;
         }
-        if !node.footing().is_alone || self.folder.lineage().with_epoch(epoch, number).is_none() {
+        if !node.footing().is_alone {
             return Ok(());
         }
+        let has_witness = self.folder.lineage().with_epoch(epoch, number).is_none();
         peers.set_footing(node.footing());
         if has_run {
             Handle::current().block_on(async {
@@ -214,9 +216,16 @@ impl Site {
                     biased;
                     ousting = peers.ousted() => Err(self.give_way(ousting)),
                     () = self.stop.cancelled() => Err(anyhow!("the node was stopped as it waited for its peers")),
-                    () = founding::await_callers(&self.config, &self.folder, peers) => Ok(()),
+                    () = founding::await_callers(&self.config, &self.folder, peers, has_witness) => Ok(()),
                 }
             })?;
+        }
+        if has_witness && !peers.callers().is_empty() {
+            // The cluster has grown from a later state of this disk, on another machine.
+            disk.set_witness(None)?;
+            return Err(DiskError::WentBack.into());
+        } else if has_witness {
+            return Ok(());
         }
         self.with_room(|| {
             self.folder.change_lineage(|own| own.with_epoch(epoch, number).filter(|_| peers.callers().is_empty()))

@@ -137,9 +137,11 @@ fn found_cluster(id: ClusterId, founders: Vec<Card>) -> Result<Membership> {
 
 /// For a node that knows no peer, and whose disk may be a copy from before its cluster grew. Its settings are not on that
 /// disk. So it goes on alone only if each address in them leads to itself, or to a node that has never run, and the
-/// [`GrowthNote`] beside them knows no better.
-pub async fn await_callers(config: &Config, folder: &Folder, peers: &Peers) {
-    sleep(GRACE).await;
+/// [`GrowthNote`] beside them knows no better. That holds even if it `has_witness`, which a move may have left behind.
+pub async fn await_callers(config: &Config, folder: &Folder, peers: &Peers, has_witness: bool) {
+    if !has_witness {
+        sleep(GRACE).await;
+    }
     let may_be_a_member = async |address| match peers.probe(address).await {
         Some(card) if card.boot == peers.boot || card.formats == Formats::default() => None,
         _ => Some(address),

@@ -1,5 +1,5 @@
 //! Checks, in every order of events within some bounds, the rules that `oncekv-replication` adds to Raft: doubt, the
-//! fence, suspension, parking, gaps, judges, excuses, relays and giving way. It is a second, much smaller statement of those rules, and
+//! fence, suspension, parking, gaps, judges, excuses, old witnesses, relays and giving way. It is a second, much smaller statement of those rules, and
 //! shares no code with them.
 //!
 //! One range has replicas 0, 1 and 2, and perhaps 3. A *disk* is anything that can act as a replica. The main fault is
@@ -40,6 +40,9 @@ pub struct Bounds {
     /// Each fork is another folder, which begins empty and may act before an excuse too. Only the first disk of its replica reboots
     #[arg(long)]
     pub bare: bool,
+    /// Each fork is what a move to another machine leaves behind: a copy that still has its witness. The disk that moves reboots
+    #[arg(long)]
+    pub old_witness: bool,
     #[arg(long, default_value_t = 0)]
     pub reboots: u8,
     /// Clean stops in which a replica parks
@@ -111,6 +114,10 @@ pub enum Flaw {
     ExcuseReplacedDisk,
     /// A disk in another's place takes just the next incarnation
     NoLeap,
+    /// A disk that has its witness takes part at once after a long absence
+    TrustOldWitness,
+    /// It takes the word of a voter that has had a long absence too
+    AnyVoterConfirms,
     /// A sole voter in doubt asks only the members that it knows
     TrustAlone,
     /// A replica with a damaged value gives way without asking who else has the entry

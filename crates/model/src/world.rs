@@ -16,6 +16,7 @@ pub mod sometimes {
     pub const BY_TRUSTEE: &str = "doubt ends on a trustee's word";
     pub const AS_RELEASED: &str = "doubt ends as the trustee has released the replica";
     pub const EXCUSED: &str = "doubt ends on an operator's word";
+    pub const RETURNED: &str = "a disk that was left behind takes part again";
     pub const HELD_BY_GAPS: &str = "doubt lasts as a majority has lost entries";
     pub const FLOOR_SINKS: &str = "a review lowers a floor";
     pub const RELAYED: &str = "a relay is taken";
@@ -69,6 +70,8 @@ pub enum Event {
     Write(usize),
     Change(usize),
     Fork { of: usize, empty: bool },
+    Move(usize),
+    AskForSuccessor { disk: usize, asked: usize },
     Reboot(usize),
     Restart(usize),
     Park { disk: usize, trustee: usize },
@@ -175,6 +178,9 @@ impl Model for Bounds {
                 if disk.request(other.replica, self).is_some() {
                     events.extend(fates.iter().map(|&fate| Event::Exchange { from: at, to, fate }));
                 }
+                if disk.may_ask_for_successor(other, self) {
+                    events.push(Event::AskForSuccessor { disk: at, asked: to });
+                }
                 if world.relays < self.relays && disk.may_relay_to(other) {
                     events.push(Event::BeginRelay { from: at, to });
                 }
@@ -207,7 +213,9 @@ impl Model for Bounds {
             if world.spoils < self.spoils && may_suffer && disk.role != Role::Ended {
                 events.extend((disk.commit..disk.log.len()).map(|intact| Event::Spoil { disk: at, intact }));
             }
-            if world.forks < self.forks && may_suffer {
+            if world.forks < self.forks && may_suffer && self.old_witness {
+                events.extend((disk.takes_part() && world.excuses == 0).then_some(Event::Move(at)));
+            } else if world.forks < self.forks && may_suffer {
                 events.extend(
                     [true, false]
                         .into_iter()
@@ -248,6 +256,13 @@ impl Model for Bounds {
                 }
                 world.reboot(fork, self);
             }
+            Event::Move(disk) => {
+                world.forks += 1;
+                world.victim = Some(world.disks[disk].replica);
+                world.disks.push(world.disks[disk].left_behind(self));
+                world.reboot(disk, self);
+            }
+            Event::AskForSuccessor { disk, asked } => world.disks[disk].ask_for_successor(&before.disks[asked], self),
             Event::Reboot(disk) => {
                 world.reboots += u8::from(!world.disks[disk].is_stopping());
                 world.reboot(disk, self);
@@ -286,6 +301,9 @@ impl Model for Bounds {
             Event::Judge(disk) => world.disks[disk].hear_judges(),
             Event::Excuse(disk) => {
                 world.excuses += 1;
+                if self.old_witness && world.victim == Some(disk) {
+                    each(before.disks[disk].unheard(self)).for_each(|absent| world.disks[absent].note_long_absence());
+                }
                 world.disks[disk].go_on_excused();
             }
             Event::Spoil { disk, intact } => {
@@ -336,6 +354,10 @@ impl Model for Bounds {
             Property::sometimes(sometimes::BY_TRUSTEE, |_, world: &World| world.shows(Feat::ClearedByTrustee)),
             Property::sometimes(sometimes::AS_RELEASED, |_, world: &World| world.shows(Feat::ClearedAsReleased)),
             Property::sometimes(sometimes::EXCUSED, |_, world: &World| world.shows(Feat::Excused)),
+            Property::sometimes(sometimes::RETURNED, |bounds: &Self, world: &World| {
+                let forks = &world.disks[bounds.everyone().count_ones() as usize..];
+                bounds.old_witness && forks.iter().any(Disk::takes_part)
+            }),
             Property::sometimes(sometimes::WITHOUT_NON_VOTER, |_, world: &World| {
                 world.shows(Feat::ClearedWithoutNonVoter)
             }),

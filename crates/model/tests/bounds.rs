@@ -82,6 +82,13 @@ fn a_disk_that_was_copied_before_an_excuse_does_no_harm_after_it() {
 }
 
 #[test]
+fn a_disk_that_a_move_has_left_with_its_witness_does_no_harm() {
+    holds("--old-witness", &[FENCED, RETURNED]);
+    holds("--old-witness --excuses 1", &[EXCUSED, FENCED]);
+    holds("--old-witness --reboots 1 --excuses 1 --writes 0", &[EXCUSED, FENCED, RETURNED]);
+}
+
+#[test]
 fn an_excuse_loses_nothing_after_a_start_on_a_bare_mount_point() {
     holds("--bare --reboots 2 --excuses 1 --writes 0 --replica 1", &[EXCUSED, FENCED]);
 }
@@ -113,6 +120,8 @@ fn the_model_finds_each_flaw() {
         "--flaw excuse-trustee --parkings 1 --excuses 1 --replica 1 --writes 0",
         "--flaw excuse-replaced-disk --bare --reboots 1 --excuses 1 --replica 1 --writes 0",
         "--flaw no-leap --bare --reboots 2 --excuses 1 --replica 1 --writes 0",
+        "--flaw trust-old-witness --old-witness --excuses 1 --writes 0",
+        "--flaw any-voter-confirms --old-witness --excuses 1 --writes 0",
         "--flaw trust-alone --changes grow --replica 0",
         "--flaw give-way-unasked --forks 0 --spoils 1",
         "--flaw relay-overwritten --forks 0 --relays 1",

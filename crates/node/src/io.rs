@@ -48,6 +48,8 @@ impl MachineTime {
 pub struct Start {
     /// At the run's moment zero, if the machine tells.
     pub machine_time: Option<MachineTime>,
+    /// Stands for the place of the witness. It stays the same through a reboot, and changes if the disk moves elsewhere.
+    pub machine: u64,
     /// Random, and not zero. It also seeds the node's own randomness.
     pub boot: BootId,
     /// Any members that the node has heard of.

@@ -12,7 +12,7 @@ use oncekv_storage::{
     log::{GroupLog, Lsn},
 };
 use oncekv_types::{
-    ClusterTime, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
+    ClusterTime, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, PresenceId, RangeId, ReplicaId, Term, format,
 };
 use oncekv_wire::{DeletedDates, IntactPart, Progress, RangeState, Receipt};
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,6 +69,8 @@ enum Tag {
     HeardProgress = b'h' as isize,
     /// Under the id 0: the latest epochs since the disk was last found to have lost synced batches, if it ever was.
     EpochsSinceLoss = b'o' as isize,
+    /// From format 7 on. Under the id 0: the [`Machine`]. Under 1: each peer's [`PresenceId`].
+    Presence = b'm' as isize,
 }
 
 impl Tag {
@@ -317,6 +319,33 @@ pub fn load_contacts(view: &View) -> Result<BTreeMap<NodeId, Contact>> {
 
 pub fn save_contacts(store: &mut Store, contacts: &BTreeMap<NodeId, Contact>) {
     store.put_row(NodeTable::State, &Tag::Contacts.key(0), contacts);
+}
+
+/// Where the disk has its witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Machine {
+    /// See [`crate::Start::machine`].
+    #[n(0)]
+    pub id: u64,
+    /// The disk has come from another, and some of its replicas have yet to reach their floors.
+    #[n(1)]
+    pub has_moved: bool,
+}
+
+pub fn load_machine(view: &View) -> Result<Option<Machine>> {
+    view.row(NodeTable::State, &Tag::Presence.key(0))
+}
+
+pub fn save_machine(store: &mut Store, machine: Machine) {
+    store.put_row(NodeTable::State, &Tag::Presence.key(0), &machine);
+}
+
+pub fn load_presences(view: &View) -> Result<BTreeMap<NodeId, PresenceId>> {
+    Ok(view.row(NodeTable::State, &Tag::Presence.key(1))?.unwrap_or_default())
+}
+
+pub fn save_presences(store: &mut Store, presences: &BTreeMap<NodeId, PresenceId>) {
+    store.put_row(NodeTable::State, &Tag::Presence.key(1), presences);
 }
 
 pub fn load_open_epochs(view: &View) -> Result<Vec<Progress>> {

@@ -136,13 +136,17 @@ pub enum Request {
     #[n(20)]
     RequireFormat(#[n(0)] Format),
     /// Format 5. `Done`. An operator vouches that this node's disk is current, and that `recover` has not gone on with the
-    /// `absent` nodes. So for a short while its replicas don't wait for those that are down.
+    /// `absent` nodes. So for a short while its replicas don't wait for those that are down. Or `HasMoved`.
     #[n(60)]
     Vouch {
         #[n(0)]
         node: NodeId,
         #[n(1)]
         absent: Vec<NodeId>,
+        /// Format 7. Every node that is down has been stopped for as long as `recover` waits.
+        #[n(2)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        has_waited: Option<bool>,
     },
     /// Format 6. `Done`, once every node that is up has stored that this one is forgotten. The system range must say so already.
     #[n(140)]
@@ -323,6 +327,9 @@ pub enum Response {
     /// Things still expire this many seconds late.
     #[n(102)]
     ClocksLeapt(#[n(0)] u64),
+    /// Format 7. The node's disk has come from another machine, so it takes only a vouch that `has_waited`.
+    #[n(170)]
+    HasMoved,
     #[n(5)]
     Status(#[n(0)] Box<ClusterStatus>),
     #[n(6)]

@@ -58,8 +58,8 @@ pub use network::{Conditions, Cut};
 pub use readers::Reader;
 pub use script::Script;
 pub use seeds::{
-    Failure, Summary, has_crowding, has_front_ends, has_lasting_fault, has_recovery, has_rollbacks, logger, run,
-    run_many,
+    Failure, Summary, has_crowding, has_front_ends, has_lasting_fault, has_old_witness, has_recovery, has_rollbacks,
+    logger, run, run_many,
 };
 pub use shape::Shape;
 pub use torn::run as run_index;

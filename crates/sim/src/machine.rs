@@ -219,7 +219,7 @@ impl Cluster {
         let opened = Node::open(
             machine.settings.clone(),
             machine.disk.clone(),
-            Start { machine_time, boot, known, genesis, formats, forgotten },
+            Start { machine_time, machine: machine.disk.place(), boot, known, genesis, formats, forgotten },
             now,
         );
         machine.disk.set_fuse(None);
@@ -392,6 +392,20 @@ impl Cluster {
         move |cluster| {
             cluster.swap_disk(node, Some(image));
             cluster.machines[node].disk.set_witness(witness).expect("no fuse is set");
+        }
+    }
+
+    /// Kills the node, and takes its disk to another machine. The function that it returns puts the disk back to this moment,
+    /// on the machine that still has its witness.
+    pub fn move_away(&mut self, node: usize) -> impl FnOnce(&mut Self) + use<> {
+        tracing::info!("move n{node} to another machine");
+        self.kill(node);
+        let (copy, disk) = (self.machines[node].media().clone(), self.machines[node].disk.clone());
+        let place = disk.place();
+        disk.move_to(self.dice.within(1..u64::MAX));
+        move |cluster| {
+            cluster.swap_disk(node, Some(copy));
+            disk.move_to(place);
         }
     }
 

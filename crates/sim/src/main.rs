@@ -2,7 +2,8 @@
 
 use clap::Parser;
 use oncekv_sim::{
-    has_crowding, has_front_ends, has_lasting_fault, has_recovery, has_rollbacks, logger, run_many, secs,
+    has_crowding, has_front_ends, has_lasting_fault, has_old_witness, has_recovery, has_rollbacks, logger, run_many,
+    secs,
 };
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
@@ -27,6 +28,9 @@ struct Options {
     /// Of those, run only the ones in which two disks or all go back to copies
     #[arg(long)]
     rollbacks: bool,
+    /// Of those, run only the ones in which a disk returns to a machine that has kept its witness
+    #[arg(long)]
+    old_witnesses: bool,
     /// Of those, run only the ones with a fault that never ends
     #[arg(long)]
     lasting_faults: bool,
@@ -61,6 +65,7 @@ fn main() -> ExitCode {
             .filter(|&seed| !options.crowding || has_crowding(seed))
             .filter(|&seed| !options.recoveries || has_recovery(seed))
             .filter(|&seed| !options.rollbacks || has_rollbacks(seed))
+            .filter(|&seed| !options.old_witnesses || has_old_witness(seed))
             .filter(|&seed| !options.lasting_faults || has_lasting_fault(seed)),
         threads,
         options.max_failures,

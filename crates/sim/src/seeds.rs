@@ -72,6 +72,11 @@ pub fn has_rollbacks(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == 1 && seed % 4 < 2
 }
 
+/// Whether a disk returns to a machine that has kept its witness.
+pub fn has_old_witness(seed: u64) -> bool {
+    draw(&mut Dice::new(seed)).1 == 5 && seed.is_multiple_of(3) && !is_in_oldest_format(seed)
+}
+
 /// Whether it has a fault that never ends.
 pub fn has_lasting_fault(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == LASTING_FAULT
@@ -143,6 +148,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             2 if loses_indexes => cluster.suffer_index_losses(),
             2 => cluster.suffer_disaster(),
             3 | 4 => Nemesis::with_decay().rampage(&mut cluster),
+            5 if has_old_witness(seed) => cluster.suffer_an_old_witness(),
             5 if dice.chance(50) => cluster.suffer_replacements_in_turn(),
             5 => cluster.suffer_successions(),
             _ if has_front_ends(seed) => cluster.rampage_with_front_ends(),

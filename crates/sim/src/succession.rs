@@ -4,7 +4,7 @@
 //! back beside a node that has missed the successor's writes, while all that have them are away.
 //! Where several nodes were replaced in turn, all their predecessors come back together.
 
-use crate::{Cluster, Cut, Media};
+use crate::{Cluster, Cut, Media, ms, secs};
 use oncekv_service::Health;
 
 #[derive(Clone, Copy)]
@@ -58,6 +58,42 @@ impl Cluster {
             self.work_for_a_while();
             self.end_faults();
         }
+    }
+
+    /// A disk moves beside a node that is down, and an operator vouches for it. It then goes back to the time of the move, on the
+    /// machine that has kept its witness, and meets the node that was excused.
+    pub(crate) fn suffer_an_old_witness(&mut self) {
+        self.coverage.hit("run: an old witness");
+        self.work_for_a_while();
+        self.settle();
+        let moved = self.any_node();
+        let others = Vec::from_iter(self.in_service().filter(|&other| other != moved));
+        let absent = self.dice.pick(&others);
+        self.set_load(None);
+        self.dice.pick(&[Self::kill, Self::kill, Self::cut_power])(self, absent);
+        let go_back = self.move_away(moved);
+        self.start(moved);
+        self.sleep(secs(3));
+        self.vouch(&[absent]);
+        self.work_for_a_while();
+
+        if self.dice.chance(50) {
+            // It may take part again, and have heard nothing of the move.
+            self.kill(moved);
+            self.start(absent);
+            let time = self.dice.spread(ms(50)..secs(2));
+            self.sleep(time);
+        }
+        let percent = self.dice.pick(&[50, 100, 100]);
+        for other in others {
+            if other != absent && self.dice.chance(percent) {
+                self.kill(other);
+            }
+        }
+        go_back(self);
+        [moved, absent].into_iter().for_each(|node| self.start(node));
+        self.work_for_a_while();
+        self.end_faults();
     }
 
     /// The operator waits only for the status, as the manual says.

@@ -4,7 +4,8 @@
 //! In any other case, the cluster has to get over a death unaided.
 
 use crate::{Cluster, ms, secs};
-use oncekv_service::{ClusterStatus, Request};
+use oncekv_placement::rescue;
+use oncekv_service::{ClusterStatus, Request, Response};
 use oncekv_types::{NodeId, REPLICAS};
 
 impl Cluster {
@@ -70,8 +71,19 @@ impl Cluster {
     /// As `oncekv node vouch` does.
     pub fn vouch(&mut self, absent: &[usize]) {
         let absent = Vec::from_iter(absent.iter().map(|&node| self.id(node)));
-        for node in Vec::from_iter(self.nodes().filter(|&node| self.machines[node].is_up())) {
-            self.submit(node, Request::Vouch { node: self.id(node), absent: absent.clone() });
+        for has_waited in [None, Some(true)] {
+            let up = Vec::from_iter(self.nodes().filter(|&node| self.machines[node].is_up()));
+            let tell =
+                |node| self.submit(node, Request::Vouch { node: self.id(node), absent: absent.clone(), has_waited });
+            let calls = Vec::from_iter(up.into_iter().map(tell));
+            self.run_until(secs(1), |cluster| calls.iter().all(|&id| cluster.answer(id).is_some()));
+            if has_waited.is_some() || !calls.iter().any(|&id| matches!(self.answer(id), Some(Ok(Response::HasMoved))))
+            {
+                return;
+            }
+            self.coverage.hit("operator: a vouch waited for a disk that had moved");
+            // A node's clock may be 3% slow.
+            self.sleep(rescue::WAIT.mul_f64(1.04));
         }
     }
 

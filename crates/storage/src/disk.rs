@@ -264,6 +264,9 @@ pub struct Witness {
     /// old in its turn.
     #[n(4)]
     pub furthest_batch: Option<u64>,
+    /// Format 7.
+    #[n(5)]
+    pub presence: Option<oncekv_types::PresenceId>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -111,6 +111,7 @@ impl Import {
                 checkpoint: number,
                 present_at_unix_ms: None,
                 furthest_batch: None,
+                presence: None,
             },
         )
     }

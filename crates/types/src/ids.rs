@@ -56,6 +56,10 @@ id! {
     BootId
 }
 id! {
+    /// A stretch of a node's life with no long absence, drawn at random after each. It outlasts a quick restart.
+    PresenceId
+}
+id! {
     /// A stretch of time over which a node has provably forgotten nothing that it synced.
     ///
     /// It survives a killed process. A reboot, or an old, empty or damaged disk, starts a new one.

@@ -227,6 +227,9 @@ pub enum Op {
     /// `Contacts`. Format 6. It may have a node's question about its disk, for when no ping gets through.
     #[n(140)]
     Contacts(#[n(0)] Option<(oncekv_types::NodeId, crate::Progress)>),
+    /// `Incarnations`, of those of these ranges that the callee has a replica of. Format 7.
+    #[n(170)]
+    Incarnations(#[n(0)] Vec<RangeId>),
     /// `Serial`: of the last change of the rules that the callee has heard of, among those below this serial. Format 6.
     #[n(23)]
     LastRulesChange(#[n(0)] u64),
@@ -480,6 +483,14 @@ pub enum Reply {
         unpaused_boot: Option<BootId>,
         #[n(2)]
         judgement: Option<crate::Judgement>,
+    },
+    #[n(170)]
+    Incarnations {
+        /// The callee's.
+        #[n(0)]
+        presence: Option<oncekv_types::PresenceId>,
+        #[n(1)]
+        known: BTreeMap<RangeId, crate::Incarnations>,
     },
     #[n(70)]
     Verdict(#[n(0)] Verdict),

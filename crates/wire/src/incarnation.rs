@@ -45,6 +45,11 @@ impl Incarnation {
         self.holder == Some(epoch)
     }
 
+    /// Whether another copy of the folder that is in this epoch may have taken it.
+    pub fn may_be_held_by_copy_of(self, epoch: Epoch) -> bool {
+        self.holder.is_none_or(|holder| holder != epoch && holder.shares_folder_with(epoch))
+    }
+
     /// So far ahead that no number of starts takes another disk past it.
     pub fn leapt(self) -> Self {
         Self { number: self.number.saturating_add(1 << 20), ..self }

@@ -91,6 +91,9 @@ pub struct Vitals {
     /// Format 6. What markers and copies may add to its merged index.
     #[n(16)]
     pub growth_room_bytes: Option<u64>,
+    /// Format 7.
+    #[n(17)]
+    pub presence: Option<oncekv_types::PresenceId>,
 }
 
 /// The cluster's life since its disks may last have gone back to copies: since all its nodes were down, or an admin vouched for one.

@@ -2,6 +2,7 @@
 
 mod audit;
 mod bounds;
+mod cut_off;
 mod findings;
 pub mod keys;
 pub mod node;

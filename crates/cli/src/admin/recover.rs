@@ -3,8 +3,7 @@
 //! It touches only ranges that were just seen to refuse service, and only if it is given the code of a preview that
 //! still holds, before and after a wait that makes the lost nodes' absence a long one.
 
-mod cut_off;
-
+use super::cut_off;
 use super::{
     audit::{LOST_PIECES, find_all_broken},
     describe,

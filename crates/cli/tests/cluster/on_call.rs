@@ -7,7 +7,10 @@ use crate::{
 };
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
-use std::{fs, time::SystemTime};
+use std::{
+    fs,
+    time::{Duration, Instant, SystemTime},
+};
 
 fn status(cluster: &Cluster, node: u16) -> Value {
     cluster.node(node).get("/v1/status").json()
@@ -58,6 +61,22 @@ fn a_reboot_beside_a_dead_node_serves_once_the_operator_has_vouched_as_the_statu
     assert!(cluster.run("node vouch n3").text().contains("writes may be lost"));
     assert_eq!(cluster.node(1).get(&kv("k")).status, 503);
     assert!(cluster.run("node vouch n3 --yes").text().contains("Every range serves"));
+    assert_eq!(cluster.node(2).get(&kv("k")).body, b"v");
+}
+
+#[test]
+fn a_vouch_waits_for_a_minute_if_a_disk_has_come_from_another_machine() {
+    let cluster = Cluster::start("");
+    cluster.node(1).put("k", "v");
+    // A node's first checkpoint in its ranges notes the machine.
+    cluster.run("verify").text();
+    cluster.kill(3);
+    cluster.write("data/n2.toml", format!("host = \"elsewhere\"\n{}", cluster.read("data/n2.toml")));
+    let _moved = reboot(&cluster, 2);
+    cluster.until_status("n2 is back", |it| it["nodes"][1]["up"] == true && it["health"] == "unavailable");
+    let began = Instant::now();
+    assert!(cluster.run("node vouch n3 --yes").text().contains("Every range serves"));
+    assert!(began.elapsed() > Duration::from_secs(65));
     assert_eq!(cluster.node(2).get(&kv("k")).body, b"v");
 }
 

@@ -16,8 +16,8 @@ mod witness;
 
 pub(crate) use requirements::{check as check_requirements, check_writes_in_place};
 pub(crate) use stopped::StoppedDisk;
-pub(crate) use witness::path_of as witness_path;
 pub use witness::{DiskId, check_witness_folder};
+pub(crate) use witness::{path_of as witness_path, place as witness_place};
 pub(crate) use {ballast::Ballast, witness::WitnessFile};
 
 use crate::{

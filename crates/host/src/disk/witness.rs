@@ -14,7 +14,7 @@ use crate::{
 use anyhow::Context;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{DiskError, Witness};
-use oncekv_types::format;
+use oncekv_types::{format, hash_bytes};
 use parking_lot::Mutex;
 use rustix::{fs::OFlags, process::geteuid};
 use std::{
@@ -46,6 +46,13 @@ pub struct WitnessFile {
 
 pub fn path_of(disk: DiskId) -> PathBuf {
     chosen_folder().unwrap_or("/dev/shm".into()).join(format!("oncekv-{:032x}", disk.0))
+}
+
+/// Stands for where witnesses are kept. If this changes, one may have been left behind. A needless change only delays a vouch.
+pub fn place(host: &str) -> u64 {
+    let hostname = std::fs::read("/proc/sys/kernel/hostname").unwrap_or_default();
+    let folder = path_of(DiskId(0));
+    [host.as_bytes(), &hostname, folder.as_os_str().as_encoded_bytes()].into_iter().fold(0, hash_bytes)
 }
 
 /// It is not among the settings, since `inspect` needs it too, and has none.
@@ -141,7 +148,14 @@ mod tests {
     use oncekv_types::Epoch;
 
     fn witness(batch: u64) -> Option<Witness> {
-        Some(Witness { epoch: Epoch(7), batch, checkpoint: 1, present_at_unix_ms: None, furthest_batch: None })
+        Some(Witness {
+            epoch: Epoch(7),
+            batch,
+            checkpoint: 1,
+            present_at_unix_ms: None,
+            furthest_batch: None,
+            presence: None,
+        })
     }
 
     #[test]

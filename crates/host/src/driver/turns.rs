@@ -127,6 +127,7 @@ mod tests {
         let info = NodeInfo { name: "n1".into(), ..NodeInfo::default() };
         let start = Start {
             machine_time: None,
+            machine: 0,
             forgotten: Default::default(),
             boot: BootId(1),
             known: Vec::new(),

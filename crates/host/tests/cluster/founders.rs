@@ -7,13 +7,18 @@ pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
-/// Stops the node, and takes its witness as a reboot would. That could otherwise prove a copy of the folder old.
-async fn switch_off(host: &Host) {
+async fn witness_of(host: &Host) -> PathBuf {
     let own = |answer| if let Response::Routes { mut nodes, .. } = answer { nodes.pop()?.folder_id() } else { None };
     let ending = format!("{:016x}", until(host, Request::Routes(Span::system()), own).await.0);
-    host.stop().await;
     let mut files = fs::read_dir("/dev/shm").unwrap().flatten().map(|entry| entry.path());
-    fs::remove_file(files.find(|path| path.to_string_lossy().ends_with(&ending)).unwrap()).unwrap();
+    files.find(|path| path.to_string_lossy().ends_with(&ending)).unwrap()
+}
+
+/// Stops the node, and takes its witness as a reboot would. That could otherwise prove a copy of the folder old.
+async fn switch_off(host: &Host) {
+    let witness = witness_of(host).await;
+    host.stop().await;
+    fs::remove_file(witness).unwrap();
 }
 
 /// A sole founder whose folder was copied, and the two nodes that joined afterwards. All are stopped.
@@ -120,6 +125,26 @@ async fn an_old_copy_of_a_sole_founder_serves_nothing_alone_beside_the_note_that
         old.stop().await;
         stop_all(&others).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_copy_of_a_sole_founder_serves_nothing_alone_though_it_has_the_witness_of_its_time() {
+    let plan = with_file("n1.toml");
+    let hosts = plan.start().await;
+    let witness = witness_of(&hosts[0]).await;
+    stop_all(&hosts).await;
+    let (at_the_move, left_behind) = (plan.root.path().join("at the move"), fs::read(&witness).unwrap());
+    copy(&plan.nodes[0].dir, &at_the_move);
+    let grown = Grown { image: at_the_move, ..Grown::from(plan, true).await };
+
+    fs::write(witness, left_behind).unwrap();
+    let old = grown.start_on_image().await;
+    sleep(Duration::from_secs(3)).await;
+    assert_stays_out(&old).await;
+    let others = grown.start_others().await;
+    assert_saved(&old).await;
+    old.stop().await;
+    stop_all(&others).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

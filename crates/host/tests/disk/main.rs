@@ -137,6 +137,7 @@ fn the_witness_outlives_the_disk_but_not_a_discard() {
         checkpoint: 3,
         present_at_unix_ms: Some(4),
         furthest_batch: Some(5),
+        presence: Some(oncekv_types::PresenceId(6)),
     });
     assert_eq!(scratch.open().unwrap().witness(), None);
     scratch.open().unwrap().set_witness(witness).unwrap();

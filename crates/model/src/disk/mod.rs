@@ -5,6 +5,7 @@ mod raft;
 mod relay;
 mod trust;
 mod unreadable;
+mod witness;
 
 use crate::{
     Bounds,
@@ -70,6 +71,10 @@ pub enum Role {
         parked: Option<Parked>,
         stopping: bool,
     },
+    /// It has kept its witness through a long absence, and is silent until voters have said that it had no successor.
+    Returning {
+        heard: Set,
+    },
     /// It has found out that it is fenced. The real one goes into doubt at once. Here that counts as a reboot, or two
     /// disks would fence each other for ever.
     Ended,
@@ -134,6 +139,8 @@ pub struct Disk {
     is_old: bool,
     /// Another disk has asked to act as its replica, since it was last out of doubt.
     has_had_successor: bool,
+    /// It has had no long absence since a disk was left behind.
+    has_stayed: bool,
     previous: [Incarnation; REPLICAS],
     /// An inquiry that it makes while it takes part.
     review: Option<Inquiry>,
@@ -167,6 +174,7 @@ impl Disk {
             awaits_judges: false,
             is_old: false,
             has_had_successor: false,
+            has_stayed: true,
             previous: Default::default(),
             review: None,
             unreadable: None,
@@ -224,7 +232,7 @@ impl Disk {
 
     /// Whether it answers for a read.
     pub fn takes_part(&self) -> bool {
-        !self.is_in_doubt() && self.role != Role::Ended
+        !matches!(self.role, Role::InDoubt { .. } | Role::Returning { .. } | Role::Ended)
     }
 
     pub fn is_leader(&self) -> bool {
@@ -322,7 +330,7 @@ impl Disk {
                 }
                 None
             }
-            _ if self.is_in_doubt() => None,
+            _ if !self.takes_part() => None,
             Body::Relay { relay, commit } => {
                 self.take_relay(relay, *commit);
                 None

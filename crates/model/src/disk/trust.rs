@@ -50,6 +50,10 @@ impl Inquiry {
         self.replies[replica] = None;
     }
 
+    pub(super) fn heard(&self) -> Set {
+        those(|replica| self.replies[replica].is_some())
+    }
+
     fn replies(&self) -> impl Iterator<Item = &Reply> {
         self.replies.iter().flatten()
     }

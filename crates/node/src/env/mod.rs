@@ -11,6 +11,7 @@ mod lasting_routes;
 mod links;
 pub mod past_dates;
 mod peers;
+mod presence;
 mod progress;
 mod read_rounds;
 mod roll;
@@ -43,6 +44,7 @@ use oncekv_types::{
 };
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
+use presence::Presence;
 pub use progress::OutOfDoubt;
 use progress::OwnProgress;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -74,6 +76,7 @@ pub struct Env {
     pub routes: Routes,
     pub lasting_routes: LastingRoutes,
     pub roll: Roll,
+    pub presence: Presence,
     pub folders: Folders,
     pub rules: RulesCopy,
     pub waiters: Waiters,
@@ -94,6 +97,7 @@ impl Env {
         let (boot, formats) = (start.boot, FormatKeeper::new(start.formats));
         let (id, mut rng) = (settings.info.id(), StdRng::seed_from_u64(boot.0));
         let mut store = Store::open(settings.storage.clone(), disk, Epoch(boot.0), rng.random(), now.moment)?;
+        let presence = Presence::load(&mut store, start.machine)?;
         let own = Vitals { boot, epoch: store.epoch(), spare_bytes: store.spare_bytes(), ..Vitals::default() };
         let mut peers = Peers::new(id, own, crate::records::load_peers(store.view())?);
         peers.progress = OwnProgress::load(&mut store)?;
@@ -124,6 +128,7 @@ impl Env {
             routes,
             lasting_routes,
             roll,
+            presence,
             folders,
             rules,
             waiters,
@@ -149,6 +154,7 @@ impl Env {
         self.peers.set_time(self.clock.settled_time());
         self.peers.set_time_of_day(now.unix_ms, self.calendar.trusted(now.moment));
         self.peers.set_run(self.uptime.run(), self.uptime.length(now.moment).as_millis() as u64);
+        self.peers.set_presence(self.own_presence());
         self.time_of_day.advance(now, self.peers.tick());
     }
 

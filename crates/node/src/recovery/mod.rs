@@ -16,6 +16,7 @@ mod rejoin;
 mod repair;
 mod snapshots;
 pub mod sole;
+pub mod successors;
 mod traces;
 
 pub use catch_up::CatchUp;

@@ -10,11 +10,12 @@
 //!   could not have given that one up, and so would have told it.
 //! - A member answers whose own replica is not silent.
 //!
-//! A node that an operator has excused counts as having answered.
+//! A node that an operator has excused counts as having answered. A node that has kept its witness through a long absence
+//! also asks for [`successors`].
 //!
 //! Later it asks the same about any range that has no leader. See `journal/given-up-nodes.md`.
 
-use super::judges::is_still_silent;
+use super::{judges::is_still_silent, successors};
 use crate::{
     Now,
     cx::Cx,
@@ -49,6 +50,7 @@ const SAMPLED_PEERS: usize = 4;
 pub fn notice_pause(replicas: &mut Replicas, env: &mut Env, now: Now) {
     if now.moment - env.now.moment >= LONG_ABSENCE || env.clock.take_first_leap() >= WAIT - LONG_ABSENCE {
         replicas.unconfirm_all();
+        env.end_long_pause();
         env.roll.contacts.note_long_pause();
     }
 }
@@ -82,12 +84,25 @@ enum Round {
     Later,
 }
 
+impl Round {
+    /// Call once, when peers have had their chance to tell the time.
+    fn ends_brief_absence(self, cx: &Cx) -> bool {
+        let Self::First { long_from } = self else { return false };
+        cx.env(|env| {
+            let is_brief = env.clock.rising_time() < long_from;
+            env.end_absence(!is_brief);
+            is_brief
+        })
+    }
+}
+
 /// Returns whether it has settled all the replicas that were unconfirmed when it began.
 async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     let began = cx.now();
     let ranges: Vec<_> = cx.with(|replicas, _| replicas.unconfirmed().map(|it| it.range().id).collect());
     if ranges.is_empty() {
         cx.env(|env| env.roll.set_introduced(BTreeSet::new()));
+        round.ends_brief_absence(cx);
         return Ok(true);
     }
     let informants = cx.with(|replicas, env| informants(replicas, env));
@@ -113,11 +128,14 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     let misses_member = cx.with(|replicas, env| awaited(replicas, env).iter().any(|it| is_still_silent(env, it.node)));
     let asked = answered.intersection(&informants).filter(|_| misses_member);
     let one_has_stayed = try_join_all(asked.map(|&node| has_stayed(cx, node))).await?.contains(&true);
+    let was_away_briefly = round.ends_brief_absence(cx);
+    let denials = &successors::ask(cx, cx.with(|replicas, env| ranges_of_members(replicas, env, &answered))).await?;
     let answers = &Answers { answered, informants, introduced, one_has_stayed };
     let settle = |range| async move {
-        let was_away_briefly =
-            matches!(round, Round::First { long_from } if cx.env(|env| env.clock.rising_time()) < long_from);
-        let exists = was_away_briefly || still_exists(cx, range, answers).await?;
+        let has_no_successor = cx.with(|replicas, env| {
+            replicas.get(range).is_some_and(|own| denials.cover(range, &other_members(own, env), env))
+        });
+        let exists = has_no_successor && (was_away_briefly || still_exists(cx, range, answers).await?);
         // Otherwise the answers may be from before another absence.
         let confirmed = exists && cx.now() - began < LONG_ABSENCE;
         if confirmed {
@@ -204,6 +222,17 @@ pub(super) async fn meet_peers_of(cx: &Cx, fellow: NodeId, patience: Duration) -
         }
     });
     Ok(Some(named))
+}
+
+/// The silent ranges that each of these nodes is a member of.
+fn ranges_of_members(replicas: &Replicas, env: &Env, nodes: &BTreeSet<NodeId>) -> BTreeMap<NodeId, Vec<RangeId>> {
+    let mut ranges = BTreeMap::<_, Vec<_>>::new();
+    for replica in replicas.unconfirmed() {
+        for member in other_members(replica, env).iter().filter(|member| nodes.contains(&member.node)) {
+            ranges.entry(member.node).or_default().push(replica.range().id);
+        }
+    }
+    ranges
 }
 
 fn fellow_members(replicas: &Replicas, env: &Env) -> BTreeSet<NodeId> {

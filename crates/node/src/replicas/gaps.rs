@@ -13,6 +13,11 @@ const COMPLAIN_EVERY_TICKS: u64 = 600;
 const COMPLAIN_FIRST_AT_TICK: u64 = 30;
 
 impl Replicas {
+    /// The disk has gone back along with its witness. The node ends before it sends anything more.
+    pub fn note_gone_back(&self, env: &mut Env) {
+        env.store.writable(self.custody).note_gone_back();
+    }
+
     /// What a peer has heard of this disk, in answer to the process `asker`.
     pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, asker: BootId, judgement: Option<Judgement>) {
         let answers_question = asker == env.peers.boot() && env.peers.progress.awaits(from);
@@ -26,7 +31,7 @@ impl Replicas {
         let Judgement { epoch, later_batch, has_later_epoch, .. } = judgement;
         if epoch == env.store.epoch() {
             if has_later_epoch || later_batch > Some(env.store.synced_batch()) {
-                env.store.writable(self.custody).note_gone_back();
+                self.note_gone_back(env);
             }
             return;
         }

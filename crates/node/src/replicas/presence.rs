@@ -21,7 +21,9 @@ pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
     if replicas.unconfirmed().next().is_some() {
         return Ok(());
     }
-    env.store.writable(replicas.custody).note_present(env.now.unix_ms)
+    env.note_taking_part();
+    let presence = env.own_presence();
+    env.store.writable(replicas.custody).note_present(env.now.unix_ms, presence)
 }
 
 /// Call at the start. When the absence becomes a long one: at once, if the clock has gone back.

@@ -294,6 +294,9 @@ impl Services {
                 let judgement = question.and_then(|(asker, progress)| env.heard_progress.on_ping(asker, progress));
                 env.roll.contacts.describe(&env.peers, judgement)
             })),
+            Op::Incarnations(ranges) => {
+                Ok(self.cx.with(|replicas, env| recovery::successors::known_incarnations(replicas, env, &ranges)))
+            }
             Op::LastRulesChange(below) => recovery::last_rules_change(&self.cx, &self.router, below).await,
             Op::ListUnlisted { span, from } => recovery::list_unlisted(&self.cx, span, from).await,
             Op::ListUnapplied { range, after } => {
@@ -387,6 +390,11 @@ impl Services {
             }
             Request::Replicas { .. } => self.cx.with(|replicas, env| recovery::replica_states(replicas, env)),
             Request::SpreadForget(node) => crate::cluster::store_forget(&self.cx, &self.router, node).await,
+            Request::Vouch { has_waited, .. }
+                if self.cx.env(|env| env.must_wait_to_be_excused(has_waited == Some(true))) =>
+            {
+                Ok(Response::HasMoved)
+            }
             Request::Vouch { absent, .. } => {
                 self.cx.env(|env| env.vouch(&absent));
                 Ok(Response::Done)

@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_types::{Descriptor, Epoch, LogIndex, Lsn, Member, NodeId, Position, ReplicaId, Route, Term};
-use oncekv_wire::{Body, FollowerState, GroupMessage, RELAY_TERM, ReadState};
+use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, RELAY_TERM, ReadState};
 use std::fmt;
 
 pub struct Group {
@@ -175,6 +175,16 @@ impl Group {
     /// The members that it has to hear from before it takes part again, or lowers its floor.
     pub fn awaited(&self) -> Vec<Member> {
         self.trust.inquiry().map_or(Vec::new(), |inquiry| inquiry.awaited())
+    }
+
+    /// The latest that it knows of each member.
+    pub fn incarnations(&self) -> &Incarnations {
+        self.fence.known()
+    }
+
+    /// Whether a member's incarnations show that a copy of this disk, which is in `epoch`, has acted as the replica since.
+    pub fn has_copy_gone_on(&self, theirs: &Incarnations, epoch: Epoch) -> bool {
+        self.fence.has_ended(theirs) && theirs.of(self.replica()).may_be_held_by_copy_of(epoch)
     }
 
     pub fn is_whole(&self) -> bool {

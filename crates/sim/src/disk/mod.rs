@@ -23,8 +23,10 @@ pub struct SimDisk {
 
 #[derive(Default)]
 struct Memory {
-    /// One for each disk that the machine has had since it was last powered on.
-    witnesses: BTreeMap<u64, Option<Witness>>,
+    /// By place and disk: one for each disk that the place has had since it was last powered on.
+    witnesses: BTreeMap<(u64, u64), Option<Witness>>,
+    /// Where the node runs now. It keeps its address when it moves, as a pod does.
+    place: u64,
     /// How many more changes an opening node may make before its process counts as dead.
     fuse: Option<u32>,
 }
@@ -50,7 +52,16 @@ impl SimDisk {
     }
 
     pub fn drop_witness(&self) {
-        self.memory().witnesses.clear();
+        let (here, mut memory) = (self.place(), self.memory());
+        memory.witnesses.retain(|&(place, _), _| place != here);
+    }
+
+    pub fn place(&self) -> u64 {
+        self.memory().place
+    }
+
+    pub fn move_to(&self, place: u64) {
+        self.memory().place = place;
     }
 
     pub fn set_fuse(&self, changes: Option<u32>) {
@@ -82,12 +93,12 @@ impl Disk for SimDisk {
     }
 
     fn witness(&self) -> Option<Witness> {
-        let id = self.media().id;
+        let id = (self.place(), self.media().id);
         *self.memory().witnesses.get(&id)?
     }
 
     fn set_witness(&self, witness: Option<Witness>) -> Result<(), DiskError> {
-        let (id, mut memory) = (self.media().id, self.memory());
+        let (id, mut memory) = ((self.place(), self.media().id), self.memory());
         memory.burn().map(|()| _ = memory.witnesses.insert(id, witness))
     }
 }

@@ -28,6 +28,7 @@ mod leases;
 mod long_absences;
 mod lost_disks;
 mod mirror;
+mod old_witnesses;
 mod overload;
 mod placement;
 mod purge;

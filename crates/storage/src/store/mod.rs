@@ -35,7 +35,7 @@ use crate::{
 };
 pub use erase::Erasing;
 use erase::Erasure;
-use oncekv_types::{DiskMetrics, Epoch, Key, Moment, Value};
+use oncekv_types::{DiskMetrics, Epoch, Key, Moment, PresenceId, Value};
 use std::{sync::Arc, time::Duration};
 
 /// That the store rewrites of its own accord. They take a few milliseconds.
@@ -57,6 +57,8 @@ pub struct Store {
     /// As of the last tick. It only tells cleanup which values have gone cold.
     unix_ms: u64,
     present_at_unix_ms: Option<u64>,
+    presence: Option<PresenceId>,
+    has_kept_epoch: bool,
     jobs: Jobs,
     budget: Budget,
     read_line: ReadLine,
@@ -394,8 +396,18 @@ impl Store {
         self.present_at_unix_ms
     }
 
-    pub fn note_present(&mut self, unix_ms: u64) -> Result<()> {
-        self.present_at_unix_ms = Some(unix_ms);
+    /// Likewise.
+    pub fn presence(&self) -> Option<PresenceId> {
+        self.presence
+    }
+
+    /// Whether it was opened with a witness that fits the disk.
+    pub fn has_kept_epoch(&self) -> bool {
+        self.has_kept_epoch
+    }
+
+    pub fn note_present(&mut self, unix_ms: u64, presence: Option<PresenceId>) -> Result<()> {
+        (self.present_at_unix_ms, self.presence) = (Some(unix_ms), presence);
         self.update_witness()
     }
 
@@ -407,6 +419,7 @@ impl Store {
             batch,
             checkpoint,
             present_at_unix_ms: self.present_at_unix_ms,
+            presence: self.presence,
             furthest_batch: self.lost_batches.then_some(self.furthest_batch),
         }))
     }

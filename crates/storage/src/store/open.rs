@@ -156,6 +156,8 @@ impl Store {
             now,
             unix_ms: 0,
             present_at_unix_ms: witness.filter(|_| current).and_then(|witness| witness.present_at_unix_ms),
+            presence: witness.filter(|_| current).and_then(|witness| witness.presence),
+            has_kept_epoch: current,
             jobs: Default::default(),
             read_line: Default::default(),
             budget: Budget::new(settings.clone(), now),

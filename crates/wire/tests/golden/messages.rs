@@ -135,6 +135,7 @@ fn calls() {
             Progress { epoch: Epoch(2), batch: 3, parent: None, number: None },
         ))),
         Op::ListRemains(span()),
+        Op::Incarnations(vec![range]),
         Op::LastRulesChange(1),
         Op::ListUnlisted { span: span(), from: "a".into() },
         Op::ListUnapplied { range, after: LogIndex(generation.0) },
@@ -230,6 +231,10 @@ fn replies() {
             heard: [(oncekv_types::NodeId(1), oncekv_types::ClusterTime(2))].into(),
             unpaused_boot: Some(BootId(3)),
             judgement: None,
+        },
+        Reply::Incarnations {
+            presence: Some(oncekv_types::PresenceId(1)),
+            known: [(RangeId(2), oncekv_wire::Incarnations::default())].into(),
         },
         Reply::Lacking([UNIQUE].into()),
         Reply::Ruling(oncekv_wire::Ruling::Open),

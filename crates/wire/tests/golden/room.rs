@@ -23,6 +23,7 @@ fn room_for_rows_and_reasons_to_expire_late() {
 fn room_for_growth() {
     let mut golden = Golden::default();
     golden.record(Vitals { growth_room_bytes: Some(1), ..Vitals::default() });
+    golden.record(Vitals { presence: Some(oncekv_types::PresenceId(1)), ..Vitals::default() });
     insta::assert_snapshot!(golden);
 }
 

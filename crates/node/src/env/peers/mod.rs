@@ -201,6 +201,10 @@ impl Peers {
         (self.own.run, self.own.cluster_uptime_ms) = (Some(run), Some(uptime_ms));
     }
 
+    pub(super) fn set_presence(&mut self, presence: Option<oncekv_types::PresenceId>) {
+        self.own.presence = presence;
+    }
+
     pub fn begin_stop(&mut self) {
         self.own.stopping = true;
     }

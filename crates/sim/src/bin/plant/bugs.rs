@@ -6,7 +6,11 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 69] = [
+pub const BUGS: [Bug; 70] = [
+    Bug {
+        name: "excused-voter-confirms-an-old-witness",
+        edit: ("crates/node/src/recovery/successors.rs", ".filter(|_| has_stayed)", ".filter(|_| has_stayed || true)"),
+    },
     Bug {
         name: "repair-fills-the-index",
         edit: ("crates/storage/src/store/index_room.rs", "Span::system().contains(key)", "Span::all().contains(key)"),

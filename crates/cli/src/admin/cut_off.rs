@@ -1,4 +1,4 @@
-//! Keeps `recover` from giving up nodes that are only cut off from their peers.
+//! Keeps `recover` and `node vouch` from going on without nodes that are only cut off from their peers.
 //!
 //! No node can tell those from dead ones. This command may reach them all the same, at their addresses for clients.
 //! Whatever answers there counts as that node, unless it proves to be another.
@@ -62,7 +62,7 @@ fn ensure_none(mut running: Vec<String>) -> Result<()> {
     ensure!(
         running.is_empty(),
         "the asked node can't reach {}, but this command can. Nodes that are only cut off may still serve, and would go \
-         on doing so. Mend the network, which loses nothing; or stop them, and preview `oncekv recover` again",
+         on doing so. Mend the network, which loses nothing; or stop them, and preview this command again",
         running.join(", ")
     );
     Ok(())
