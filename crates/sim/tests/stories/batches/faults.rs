@@ -1,9 +1,9 @@
 //! Batches across ranges that are stopped between two steps.
 
-use super::{applied, batch, far_apart, key, put, rename, tell_on_many_ranges};
+use super::{KEYS, applied, batch, far_apart, key, put, rename, tell_on_many_ranges};
 use crate::{expiry::put_expiring, members, route, time_to_write, version};
 use oncekv_service::{Order, Request, Response, Setback};
-use oncekv_sim::{Cluster, ms, secs};
+use oncekv_sim::{Cluster, Load, ms, secs};
 use oncekv_types::{Action, BatchOutcome, Condition, DeleteSpan, Operation, Scan, ScanEntry, Span, Write, expiry_in};
 use oncekv_wire::{Body, Message, Op, Reply, Ruling};
 use std::{cell::Cell, rc::Rc};
@@ -30,11 +30,16 @@ fn withhold_resolutions(cluster: &mut Cluster) {
 /// Commits a move from the home to a new key of another range, which then keeps its intent. Returns that key, and the home.
 fn commit_only(cluster: &mut Cluster) -> [String; 2] {
     let [other, home] = far_apart(cluster);
+    [commit_only_beside(cluster, &other, &home), home]
+}
+
+/// The new key follows `other`, and is returned.
+fn commit_only_beside(cluster: &mut Cluster, other: &str, home: &str) -> String {
     let target = format!("{other}/new");
     withhold_resolutions(cluster);
-    let moved = rename(cluster, &home, &target);
+    let moved = rename(cluster, home, &target);
     applied(cluster.call(0, batch(vec![moved])));
-    [target, home]
+    target
 }
 
 fn lists(cluster: &mut Cluster, name: &str) -> bool {
@@ -268,15 +273,23 @@ fn an_intent_and_its_value_outlast_a_merge_splits_and_the_replacement_of_each_di
 #[test]
 fn a_follower_that_missed_a_batch_copies_its_intent() {
     tell_on_many_ranges(|cluster| {
-        let [other, home] = far_apart(cluster);
+        let home = Load::key(KEYS - 1);
         let leader = members(cluster, &home)[0];
-        let Some(&away) = members(cluster, &other)[1..].iter().find(|node| ![0, leader].contains(node)) else { return };
+        let suits = |other: String| {
+            let [its_leader, followers @ ..] = members(cluster, &other);
+            let away = followers.into_iter().find(|node| ![0, leader].contains(node))?;
+            (its_leader != leader).then_some((other, away))
+        };
+        let (other, away) = (0..KEYS).map(Load::key).find_map(suits).expect("no range has a follower to spare");
         cluster.kill(away);
         cluster.sleep(secs(3));
-        let [target, _] = commit_only(cluster);
+        let target = commit_only_beside(cluster, &other, &home);
         (0..100).for_each(|_| _ = cluster.put(0, &other, 100));
+        let copies = |cluster: &Cluster| cluster.coverage.times("range: copy, for lack of a log");
+        let before = copies(cluster);
         cluster.start(away);
         cluster.wait_until_healthy();
+        assert!(copies(cluster) > before, "it caught up from the log");
         cluster.eventually("not verified", Cluster::verify);
         assert!(lists(cluster, &target));
     });
