@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 from lib.fleet import Fleet
-from lib.harness import MIB, check, require
+from lib.harness import MIB, check, judge
 
 
 @check
@@ -24,5 +24,4 @@ def main():
         print(cluster.tool("purge", "--accept-bounds")[1])
     said = backup.communicate()[1].decode().strip()
     figure = f"the backup exited {backup.returncode}: {said}"
-    require(backup.returncode == 0, figure)
-    return figure
+    return judge(backup.returncode == 0, figure)

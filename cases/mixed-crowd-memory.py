@@ -8,7 +8,7 @@ import sys
 
 from lib.cluster import Cluster, kv
 from lib.crowds import LIMIT_MIB, crowd, peak_mib, plain
-from lib.harness import check, require
+from lib.harness import check, judge, require
 
 TEXT, NOTE = os.urandom(8_000_000).hex().encode(), os.urandom(8000)
 EDIT = {"content-type": "application/vnd.oncekv.edits", "if-match": "*"}
@@ -45,5 +45,4 @@ def main():
     ports = [cluster.port + node for node in range(3)]
     statuses, slowest = crowd(ports, len(kinds), 30, lambda client, turn: kinds[client](client, turn))
     figure = f"{len(kinds)} clients got {statuses}, the slowest in {slowest} s; a node held {peak_mib(cluster)} MiB"
-    require(peak_mib(cluster) <= LIMIT_MIB, figure)
-    return figure
+    return judge(peak_mib(cluster) <= LIMIT_MIB, figure)

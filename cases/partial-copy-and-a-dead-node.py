@@ -11,7 +11,7 @@ from collections import Counter
 from lib.cluster import kv
 from lib.disks import fill, summary
 from lib.fleet import Fleet
-from lib.harness import check, parallel, require
+from lib.harness import check, judge, parallel, require
 
 KEYS = 14_000
 
@@ -54,8 +54,7 @@ def main():
     dead = look("with n1 dead", 1)
     cluster.erase(1), cluster.start(1), time.sleep(25)
     empty = look("with n1 empty", 2)
-    require(
+    return judge(
         dead == empty == {("right", 204): 40},
         f"get and delete give {dead} while n1 is dead, and {empty} once it has started empty",
     )
-    return "two of three served"

@@ -7,7 +7,7 @@ import sys
 import time
 
 from lib.fleet import Fleet
-from lib.harness import check, product, released, require, wait_for
+from lib.harness import check, judge, product, released, wait_for
 
 
 @check
@@ -26,5 +26,4 @@ def main():
     time.sleep(20)
     ready = [node for node in cluster.nodes if cluster.call("GET", "/readyz", node=node).status == 200]
     figure = f"of three nodes, these are ready: {ready}"
-    require(len(ready) == 3, figure)
-    return figure
+    return judge(len(ready) == 3, figure)

@@ -1,7 +1,7 @@
-"""Runs the cases side by side, each in a network namespace of its own, and prints a line for each. Needs root.
+"""Runs the cases and their controls side by side, each in a network namespace of its own. Needs root.
 
-Every case is expected to fail. One may pass by luck, so this fails only if a case can't be carried out. With
---control it fails unless all pass.
+It fails unless each case shows its bug, and each control holds. A bug may be a race, so a case has five turns to show
+it. A control has one.
 """
 
 import argparse
@@ -12,31 +12,48 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lib.harness import BROKEN, product
+from lib.harness import HOLDS, SHOWN, product
 
 HERE = Path(__file__).resolve().parent
-ALONE = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec timeout 1800 "$@"', "-"]
+ALONE = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec timeout 900 "$@"', "-"]
+TURNS = 5
+CORES_FOR_EACH = 4
+# Whether these show depends on the machine's speed, so they may hold too.
+MARGINAL = {"mixed-crowd-memory"}
+# They run only by name, since CI builds no release but the last.
+NEED_OLD_RELEASES = {"raise-splits-lineages"}
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("names", nargs="*", help="all, by default")
-parser.add_argument("--control", action="store_true", help="leave each trigger out")
-options = parser.parse_args()
-known = {path.stem for path in HERE.glob("*.py")} - {"run"}
-names = options.names or sorted(known)
+parser.add_argument("names", nargs="*", help="by default, all that need no old release")
+names = parser.parse_args().names or sorted({path.stem for path in HERE.glob("*.py")} - {"run"} - NEED_OLD_RELEASES)
 env = os.environ | {"ONCEKV_BIN": str(product())}
 
 
-def is_as_expected(name: str) -> bool:
+def ends_with(expected: set[int], name: str, *arguments: str) -> bool:
     began = time.monotonic()
-    command = [*ALONE, sys.executable, HERE / f"{name}.py", *["control"] * options.control]
+    command = [*ALONE, sys.executable, HERE / f"{name}.py", *arguments]
     done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, env=env, text=True, errors="replace")
-    verdict = {0: "holds", BROKEN: "BROKEN"}.get(done.returncode, "shows its bug")
+    # Python itself exits 1, with nothing on stdout, if a script can't even start.
+    status = done.returncode if done.stdout else None
+    verdict = {HOLDS: "holds", SHOWN: "shows its bug"}.get(status, "could not be carried out")
     last = done.stdout.strip().rpartition("\n")[2]
-    print(f"{name} {verdict} ({time.monotonic() - began:.0f} s): {last[:240]}", flush=True)
-    if done.returncode == BROKEN:
-        print(done.stderr, flush=True)
-    return done.returncode == 0 or (done.returncode != BROKEN and not options.control)
+    details = "" if status in {*expected, HOLDS} else f"\n{done.stdout}{done.stderr}"
+    print(name, *arguments, f"{verdict} ({time.monotonic() - began:.0f} s): {last[:240]}{details}", flush=True)
+    return status in expected
 
 
-with ThreadPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 3)) as pool:
-    sys.exit(not all(list(pool.map(is_as_expected, names))))
+def judge_case(name: str) -> str | None:
+    expected = {SHOWN, HOLDS} if name in MARGINAL else {SHOWN}
+    if any(ends_with(expected, name) for _ in range(TURNS)):
+        return None
+    return f"{name} no longer shows its bug. If that is fixed, replace the case with a test, and remove the known issue"
+
+
+def judge_control(name: str) -> str | None:
+    return None if ends_with({HOLDS}, name, "control") else f"the control of {name} fails"
+
+
+with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_EACH)) as pool:
+    verdicts = [pool.submit(judge, name) for judge in (judge_case, judge_control) for name in names]
+failures = [f"FAILED: {failure}" for verdict in verdicts if (failure := verdict.result())]
+sys.exit("\n".join(failures) or None)

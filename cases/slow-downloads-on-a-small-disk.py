@@ -11,7 +11,7 @@ from contextlib import suppress
 
 from lib.cluster import Cluster, kv
 from lib.crowds import connect, plain
-from lib.harness import MIB, check, parallel, require
+from lib.harness import MIB, check, judge, parallel, require
 
 CLIENTS = 60 if "control" in sys.argv else 340
 
@@ -47,5 +47,4 @@ def main():
         for method, body in (("GET", None), ("PUT", report))
     ]
     figure = f"with {len(served)} of {CLIENTS} slow downloads under way, another client's gets and puts got {statuses}"
-    require(set(statuses) == {200}, figure)
-    return figure
+    return judge(set(statuses) == {200}, figure)

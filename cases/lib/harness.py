@@ -18,7 +18,7 @@ SLOWDISK = Path(__file__).resolve().with_name("slowdisk")
 TEMP = Path(tempfile.gettempdir()).resolve()
 LIBC = ctypes.CDLL(None)
 MIB = 1 << 20
-BROKEN = 2  # the exit status of a case that could not be carried out
+HOLDS, SHOWN, BROKEN = 0, 1, 2  # exit statuses; the last is of a case that could not be carried out
 folders, disks = [], []  # what clean() removes
 TEAR_DOWN = """exec &>/dev/null
 for disk in "${@:2:$1}"; do (
@@ -29,12 +29,23 @@ for disk in "${@:2:$1}"; do (
 
 
 class Short(Exception):
-    """The product falls short; the message is the figure."""
+    """A step on the way to the case's question has failed."""
+
+
+class Shown(Exception):
+    """The case's bug has shown. The message is the figure."""
 
 
 def require(holds, why):
     if not holds:
         raise Short(why)
+
+
+def judge(holds, figure):
+    """Ends a case, with whether its promise holds."""
+    if not holds:
+        raise Shown(figure)
+    return figure
 
 
 def wait_for(what, test, seconds):
@@ -87,7 +98,7 @@ def product():
 
 
 def released(name):
-    """The binary of a release, which `cargo xtask releases` has built."""
+    """The binary of a release, which `cargo xtask release NAME` has built."""
     return Path(f"target/releases/{name}/bin/oncekv").resolve()
 
 
@@ -136,18 +147,15 @@ def finish(code, figure):
 
 
 def check(main):
-    """Decorates a check's main(), which returns its figure or raises Short, and runs it at once."""
+    """Decorates a check's main(), which ends in judge(), and runs it at once."""
     sys.stdout.reconfigure(line_buffering=True)
     LIBC.prctl(36, 1, 0, 0, 0)  # PR_SET_CHILD_SUBREAPER: orphans stay our descendants
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
-        signal.signal(number, lambda *_: finish(1, "stopped by a signal"))
+        signal.signal(number, lambda *_: finish(BROKEN, "stopped by a signal"))
     try:
-        finish(0, main())
-    except Short as short:
-        finish(1, str(short))
-    except (ConnectionError, TimeoutError, subprocess.TimeoutExpired) as error:
-        traceback.print_exc()
-        finish(1, f"{type(error).__name__}: {error}")
+        finish(HOLDS, main())
+    except Shown as shown:
+        finish(SHOWN, str(shown))
     except Exception as error:  # noqa: BLE001
         traceback.print_exc()
         finish(BROKEN, f"{type(error).__name__}: {error}")
