@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 time, and so are its figures. [The manual](../README.md#documentation) describes the product as it is, and
 [ARCHITECTURE.md](../ARCHITECTURE.md#terms) defines the terms. **Superseded** marks what no longer holds, and says what replaced it.
 
-[`bugs/`](bugs) has an entry for each bug that was found in release 0.3.0 or since: how it showed, its cause, its fix and its test.
+[`bugs/`](bugs/README.md) has an entry for each bug that was found in release 0.3.0 or since: how it showed, its cause, its fix and its test.
 [The cost of the fixes](cost-of-the-fixes.md) times them. [The cost of format 5](cost-of-format-5.md) times the changes since, and [the cost of format 6](cost-of-format-6.md) the fixes that [that format](format-6.md) brought.
 
 ## The log and the disk

@@ -1,5 +1,5 @@
 //! Crowds of clients on a real `oncekv dev` cluster. Each takes the whole machine, so they run one at a time, and
-//! apart from the other tests.
+//! apart from the other tests: by `.config/nextest.toml`, or by a lock under a plain `cargo test`.
 
 #[expect(dead_code, reason = "the tests in `cluster` use the rest")]
 #[path = "../cluster/harness.rs"]

@@ -1,6 +1,7 @@
 //! Shows that the simulator's checks can fail: plants each known bug in a scratch copy of the source, and runs seeds.
 
 mod bugs;
+mod sample;
 
 use anyhow::{Context, Result, ensure};
 use bugs::{BUGS, Bug};
@@ -9,7 +10,13 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    time::Instant,
 };
+
+/// That of this program. The one builds sooner, and the other runs seeds faster.
+const PROFILE: &str = if cfg!(debug_assertions) { "dev" } else { "release" };
+/// CI gives the seeds only the time that its tests leave.
+const HUNG_AFTER_S: &str = "3600";
 
 /// Plants bugs one at a time in a copy of the source under target/planted, and fails unless each is caught.
 #[derive(Parser)]
@@ -17,6 +24,12 @@ struct Options {
     /// [default: all]
     #[arg(value_parser = BUGS.map(|bug| bug.name))]
     bugs: Vec<String>,
+    /// Plant only this many, of those that few seeds catch
+    #[arg(long, conflicts_with = "bugs")]
+    sample: Option<usize>,
+    /// Which sample. Successive turns go through all such bugs
+    #[arg(long, default_value_t = 0, requires = "sample")]
+    turn: usize,
     /// The most seeds to try on each
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
@@ -68,24 +81,16 @@ fn hunt(bug: &Bug, options: &Options) -> Result<Option<String>> {
     fs::write(source.join(bug.edit.0), substitute(&source, bug.edit)?)?;
     let (seeds, threads) = (options.seeds.to_string(), options.threads.to_string());
     let cargo = |verb| {
-        let mut command = Command::new(env!("CARGO"));
-        command.args([
-            verb,
-            "--quiet",
-            "--release",
-            "--package",
-            "oncekv-sim",
-            "--bin",
-            "oncekv-sim",
-            "--jobs",
-            &threads,
-        ]);
-        command.current_dir(&source).env("CARGO_TARGET_DIR", scratch.join("target")).stdin(Stdio::null());
+        let mut command = Command::new("cargo");
+        command.args([verb, "--quiet", "--package", "oncekv-sim", "--bin", "oncekv-sim", "--jobs", &threads]);
+        command.args(["--profile", PROFILE]).current_dir(&source).stdin(Stdio::null());
+        command.env("CARGO_TARGET_DIR", scratch.join("target")).env("CARGO_INCREMENTAL", "1");
         command
     };
     let built = cargo("build").output()?;
     ensure!(built.status.success(), "{} doesn't build:\n{}", bug.name, String::from_utf8_lossy(&built.stderr));
-    let ran = cargo("run").args(["--", "--max-failures", "1", "--seeds", &seeds, "--threads", &threads]).output()?;
+    let limits = ["--max-failures", "1", "--hung-after", HUNG_AFTER_S, "--seeds", &seeds, "--threads", &threads];
+    let ran = cargo("run").arg("--").args(limits).output()?;
     let report = String::from_utf8_lossy(&ran.stdout);
     let Some(failure) = report.lines().find(|line| line.starts_with("seed ")) else { return Ok(None) };
     ensure!(!failure.contains(": hung: "), "{failure}, which a busy machine can cause, so it doesn't count");
@@ -95,11 +100,13 @@ fn hunt(bug: &Bug, options: &Options) -> Result<Option<String>> {
 }
 
 fn main() -> Result<()> {
-    let options = Options::parse();
+    let mut options = Options::parse();
+    options.bugs.extend(sample::of(options.sample.unwrap_or(0), options.turn).map(String::from));
     let mut missed = Vec::new();
     for bug in BUGS.iter().filter(|bug| options.bugs.is_empty() || options.bugs.iter().any(|name| name == bug.name)) {
+        let began = Instant::now();
         let caught = hunt(bug, &options)?;
-        println!("{:<40} {}", bug.name, caught.as_deref().unwrap_or("NOT CAUGHT"));
+        println!("{:<40} {:>4} s  {}", bug.name, began.elapsed().as_secs(), caught.as_deref().unwrap_or("NOT CAUGHT"));
         missed.extend(caught.is_none().then_some(bug.name));
     }
     ensure!(missed.is_empty(), "{} seeds did not catch {missed:?}", options.seeds);
