@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 time, and so are its figures. [The manual](../README.md#documentation) describes the product as it is, and
 [ARCHITECTURE.md](../ARCHITECTURE.md#terms) defines the terms. **Superseded** marks what no longer holds, and says what replaced it.
 
-[`bugs/`](bugs) has an entry for each bug that was found in release 0.3.0 or since: how it showed, its cause, its fix and its test.
+[`bugs/`](bugs/README.md) has an entry for each bug that was found in release 0.3.0 or since: how it showed, its cause, its fix and its test.
 [The cost of the fixes](cost-of-the-fixes.md) times them. [The cost of format 5](cost-of-format-5.md) times the changes since, and [the cost of format 6](cost-of-format-6.md) the fixes that [that format](format-6.md) brought.
 
 ## The log and the disk
@@ -84,6 +84,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Making the code easier to change](ease-of-change.md) | Status and requests leave `types`; derived timeouts, assertions and a quick check |
 | [Back-pressure](back-pressure.md) | One rule for slow followers, and a reason for every wait |
 | [Proving a disk old](old-disks.md) | A witness that is ahead, or a peer that has heard more, opens a gap |
+| [A witness that a move leaves behind](old-witnesses.md) | A vouch for a disk that has moved waits, and a node with a witness asks for successors after a long absence |
 | [Limits that are no bugs](limits.md) | Which known issues no system could fix, and the two that could be narrowed |
 
 ## Placement

@@ -29,6 +29,7 @@ mod locks;
 mod long_absences;
 mod lost_disks;
 mod mirror;
+mod old_witnesses;
 mod overload;
 mod placement;
 mod purge;
