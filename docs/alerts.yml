@@ -75,4 +75,4 @@ groups:
         expr: max by (prefix) (oncekv_mirror_conflicts) > 0
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "Keys under '{{ $labels.prefix }}' keep other values than the mirror's source has" }
+        annotations: { summary: "The copy of '{{ $labels.prefix }}' has diverged from its source, and waits for --overwrite" }

@@ -17,7 +17,7 @@ use std::{
 pub const MAX_ACCESS_KEYS: usize = 1000;
 const MAX_NAME_BYTES: usize = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AccessError {
     /// 401.
     #[error("credentials are required: send `Authorization: Bearer TOKEN`")]
@@ -50,10 +50,8 @@ pub enum AccessError {
     #[error("this prefix is not a copy")]
     NotACopy,
     /// 409.
-    #[error(
-        "the prefix lies in a bucket whose versioning or lifecycle is not its source's; set those as they are there"
-    )]
-    BucketDiffers,
+    #[error(transparent)]
+    BucketDiffers(oncekv_types::BucketDiffers),
     #[error(transparent)]
     Store(#[from] Error),
 }

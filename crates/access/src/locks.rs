@@ -5,7 +5,7 @@
 
 use crate::{Access, AccessError, Records, barrier::pass_ranges};
 use oncekv_service::{Request, Service};
-use oncekv_types::{BucketRules, CopyLock, Error, Key, PrefixRules, Space, Span};
+use oncekv_types::{CopyLock, Error, Key, PrefixRules, Space, Span};
 use std::{collections::BTreeMap, num::NonZeroU64};
 
 type Table = Records<PrefixRules>;
@@ -73,10 +73,8 @@ impl Access {
     /// Returns once every leader takes writes there, under the source's rules.
     pub async fn unlock_copy(&self, through: &dyn Service, prefix: &str) -> Result<(), AccessError> {
         let unlock = |table: &mut Table| match unlock(table, prefix) {
-            Some(theirs) if in_force(theirs.bucket.clone()) != in_force(inherited(table, prefix).bucket) => {
-                Err(AccessError::BucketDiffers)
-            }
-            _ => Ok(()),
+            Some(theirs) => inherited(table, prefix).check_bucket_against(&theirs).map_err(AccessError::BucketDiffers),
+            None => Ok(()),
         };
         self.write_table(through, unlock).await?;
         self.spread_rules(prefix).await
@@ -165,19 +163,10 @@ fn inherited(table: &Table, prefix: &str) -> PrefixRules {
     inherited
 }
 
-/// Without what differs between two buckets that treat their objects alike.
-fn in_force(bucket: Option<BucketRules>) -> BucketRules {
-    let BucketRules { versioning, mut lifecycle, .. } = bucket.unwrap_or_default();
-    lifecycle.retain(|it| it.is_enabled);
-    lifecycle.iter_mut().for_each(|it| (it.id, it.has_filter) = Default::default());
-    lifecycle.sort_by_cached_key(|it| serde_json::to_string(it).expect("it is plain data"));
-    BucketRules { versioning, lifecycle, ..BucketRules::default() }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_types::{History, Rule, Rules, Versioning};
+    use oncekv_types::{BucketRules, History, Rule, Rules, Versioning};
 
     /// Each prefix has one of six records, by the digits of the number.
     fn table(mut number: u32) -> Table {
@@ -209,7 +198,7 @@ mod tests {
                 replace(&mut target, prefix, &rules, 0).unwrap();
                 assert!(effects(&target, prefix).iter().all(|effect| *effect == (None, None)));
                 let theirs = unlock(&mut target, prefix).unwrap();
-                if in_force(theirs.bucket) == in_force(inherited(&target, prefix).bucket) {
+                if inherited(&target, prefix).check_bucket_against(&theirs).is_ok() {
                     assert_eq!(effects(&target, prefix), effects(&source, prefix), "{source:?} gave {target:?}");
                 }
             }

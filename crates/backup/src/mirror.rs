@@ -234,9 +234,10 @@ impl Reporter {
             last.get().is_none_or(|at| at.elapsed() >= every).then(|| last.set(Some(Instant::now()))).is_some()
         };
         match event {
-            Event::Trouble(error) if is_due(&self.warned_at, TELLS_EVERY) => {
-                warn(format_args!("Trying again: {error}"))
-            }
+            Event::Trouble(error) if is_due(&self.warned_at, TELLS_EVERY) => warn(format_args!(
+                "{}: {error}",
+                if error.may_pass() { "Trying again" } else { "A promotion would fail" }
+            )),
             Event::Progress { progress, own_parts, copied }
                 if is_due(&self.reported_at, if self.output.json { REPORTS_EVERY } else { TELLS_EVERY }) =>
             {

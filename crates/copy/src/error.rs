@@ -29,6 +29,9 @@ pub enum Error {
     /// It was promoted while the mirror ran.
     #[error("the target has taken over, so the mirror ends")]
     Ended,
+    /// It can't be promoted until an operator has seen to this.
+    #[error("at the target, {0}")]
+    BucketDiffers(#[from] oncekv_types::BucketDiffers),
     #[error("only the target has {0} of its values, versions or deletes")]
     WouldLose(u64),
     #[error("the target has staged much that is newer than its last whole state")]

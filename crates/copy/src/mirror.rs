@@ -161,7 +161,9 @@ impl<T: Transport> Mirror<T> {
             let run = async {
                 let source = self.join(Consent::default()).await?.there.cluster;
                 has_joined = true;
-                Process::new(&self.shared, source, until).run().await
+                let progress = Process::new(&self.shared, source, until).run().await?;
+                let (theirs, own) = (self.shared.source.settings().await?, self.shared.target.settings().await?);
+                Ok(own.inherited.check_bucket_against(&theirs.inherited).map(|()| progress)?)
             };
             match run.await {
                 Err(Error::Promoted) if has_joined => return Err(Error::Ended),

@@ -1,10 +1,6 @@
 //! Lists what only a diverged target has, so that an operator can back it up or give it up.
 
-use crate::{
-    Divergence, Result, Site, Transport,
-    join::Sites,
-    listing::{Listing, is_change},
-};
+use crate::{Divergence, Result, Site, Transport, join::Sites, listing::Listing};
 use oncekv_api::copy::{Base, Entry, SourceState, State};
 use oncekv_types::{CutView, Key, Point, Row, Span};
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,26 +38,75 @@ pub(crate) async fn list_losses<T: Transport>(
     // The source has had all that the target had then. Whatever it lacks of that, its own clients have removed.
     let since = match sites.base() {
         Some(Base { source: SourceState::Cut(point), target }) => {
-            Some(target).filter(|target| point.precedes(&theirs.ranges) && target.precedes(&own.ranges))
+            (point.precedes(&theirs.ranges) && target.precedes(&own.ranges)).then_some((target, point))
         }
         _ => None,
     };
     let list = async {
         let mut listing = match &since {
-            Some(point) => Listing::since(target, &own, &target.span(), point),
+            Some((point, _)) => Listing::since(target, &own, &target.span(), point),
             None => Listing::of(target, &own, [target.span()]),
         };
         while let Some(mut page) = listing.page().await? {
-            page.retain(|entry| match entry.row {
-                Some(_) => entry.position.order().is_none_or(|order| !order.is_marker),
-                None => is_change(entry) && !entry.position.is_in_history(),
-            });
+            page.retain(|entry| entry.row.is_some() && entry.position.order().is_none_or(|order| !order.is_marker));
             let theirs = rows_of(source, page.iter().map(|entry| entry.position.client_key()).collect()).await?;
             page.into_iter().filter_map(|entry| loss(entry, &theirs, is_upgraded)).for_each(&mut *each);
         }
-        Ok(())
+        let mut delete = |key| each(Loss { key, kind: LossKind::Delete, row: None });
+        match &since {
+            Some((point, then)) if !point.has_tombstones_in(&own.ranges) => {
+                list_missing(source, then, (target, &own), &mut delete).await
+            }
+            // The earlier mirror would have copied such a key again.
+            None if is_upgraded => Ok(()),
+            _ => list_deleted(source, (target, &own), since.as_ref().map(|(point, _)| point), &mut delete).await,
+        }
     };
     target.using_cut(&own.cursor, list).await.map(|()| crate::site::plan_point(&theirs))
+}
+
+/// The keys that the source has, and that the target remembers to have deleted.
+async fn list_deleted<T: Transport>(
+    source: &Site<T>,
+    (target, cut): (&Site<T>, &CutView),
+    since: Option<&Point>,
+    each: &mut dyn FnMut(Key),
+) -> Result<()> {
+    let mut listing = Listing::since(target, cut, &target.span(), since.unwrap_or(&Point::default()));
+    while let Some(page) = listing.page().await? {
+        let deleted = page.into_iter().filter(|entry| entry.row.is_none() && !entry.position.is_in_history());
+        let theirs = rows_of(source, deleted.map(|entry| entry.position).collect()).await?;
+        theirs.into_iter().filter(|(_, rows)| current(rows).is_some()).for_each(|(key, _)| each(key));
+    }
+    Ok(())
+}
+
+/// The same, for a target that has forgotten: those that it lacks, though the source has not changed them since they were equal.
+async fn list_missing<T: Transport>(
+    source: &Site<T>,
+    since: &Point,
+    (target, own): (&Site<T>, &CutView),
+    each: &mut dyn FnMut(Key),
+) -> Result<()> {
+    let (span, cut) = (source.span(), source.open_cut(&source.span()).await?);
+    let list = async {
+        let (mut all, mut changed) =
+            (Listing::of(source, &cut, [span.clone()]), Listing::since(source, &cut, &span, since));
+        while let Some(page) = all.page().await? {
+            let mut keys = BTreeSet::from_iter(page.into_iter().map(|it| it.position).filter(|it| !it.is_in_history()));
+            let Some(end) = keys.last().map(Key::successor) else { continue };
+            changed.until(&end).await?.iter().for_each(|entry| _ = keys.remove(&entry.position));
+            let present = Listing::of(target, own, keys.iter().map(Span::only)).until(&Key::END).await?;
+            present.iter().for_each(|entry| _ = keys.remove(&entry.position));
+            keys.into_iter().for_each(&mut *each);
+        }
+        Ok(())
+    };
+    source.using_cut(&cut.cursor, list).await
+}
+
+fn current(rows: &[Row]) -> Option<&Row> {
+    rows.first().filter(|row| row.replaced_unix_ms.is_none())
 }
 
 /// Each key's rows, with the current value first.
@@ -78,23 +123,16 @@ async fn rows_of<T: Transport>(site: &Site<T>, keys: BTreeSet<Key>) -> Result<BT
 }
 
 fn loss(entry: Entry, source: &BTreeMap<Key, Vec<Row>>, is_upgraded: bool) -> Option<Loss> {
-    let (key, Entry { position, row, is_mirrored, .. }) = (entry.position.client_key(), entry);
+    let (key, own) = (entry.position.client_key(), entry.row?);
     let theirs = source.get(&key).map_or(&[][..], Vec::as_slice);
-    let current = theirs.first().filter(|row| row.replaced_unix_ms.is_none());
-    let kind = match &row {
-        None => current.map(|_| LossKind::Delete)?,
-        Some(own) if theirs.iter().any(|it| it.version == own.version || it.first_version == own.first_version) => {
-            return None;
-        }
-        Some(_) if position.is_staged_row() => LossKind::Staged,
-        Some(_) if position.is_in_history() => LossKind::Version,
+    let is_replaced = current(theirs).is_some_and(|it| it.modified_unix_ms > own.modified_unix_ms);
+    let kind = match entry.position {
+        _ if theirs.iter().any(|it| it.version == own.version || it.first_version == own.first_version) => return None,
+        position if position.is_staged_row() => LossKind::Staged,
+        position if position.is_in_history() => LossKind::Version,
         // The target is only behind: the earlier mirror would have replaced it next.
-        Some(own)
-            if is_mirrored && is_upgraded && current.is_some_and(|it| it.modified_unix_ms > own.modified_unix_ms) =>
-        {
-            return None;
-        }
-        Some(_) => LossKind::Value,
+        _ if is_upgraded && entry.is_mirrored && is_replaced => return None,
+        _ => LossKind::Value,
     };
-    Some(Loss { key, kind, row })
+    Some(Loss { key, kind, row: Some(own) })
 }

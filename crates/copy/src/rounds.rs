@@ -6,7 +6,7 @@
 //! 4. It makes sure that the target has lost nothing. If all parts are whole, it copies the rules and buckets, and seals the round.
 
 use crate::{
-    Divergence, Error, Result, Transport, layout,
+    Divergence, Error, Event, Result, Transport, layout,
     mirror::Shared,
     site::{json, plan_point},
 };
@@ -138,6 +138,9 @@ impl Rounds {
         }
         if !is_intact || !is_whole {
             return target.revise(&mut plan, |plan| *plan = checked).await;
+        }
+        if let Err(differs) = own.inherited.check_bucket_against(&wanted.inherited) {
+            shared.tell(Event::Trouble(differs.into()));
         }
         let mut settings = (digest(&wanted), digest(&own));
         if plan.note.settings != Some(settings) {

@@ -182,7 +182,7 @@ impl<T: Transport> Worker<T> {
         let batches = stream::try_unfold(changes, async |(mut changes, is_first)| {
             let goes_on = is_first || source.transport.now() < deadline || transfer.is_full.load(Relaxed);
             let batch = if goes_on { changes.next().await? } else { None };
-            Ok(batch.map(|batch| (batch, (changes, false))))
+            Ok::<_, Error>(batch.map(|batch| (batch, (changes, false))))
         });
         let ends = batches.map(|batch| async move {
             let batch = batch?;

@@ -118,7 +118,7 @@ impl From<AccessError> for Failure {
             Invalid(_) => (StatusCode::BAD_REQUEST, "bad_body"),
             OverlapsCopy => (StatusCode::CONFLICT, "overlaps_copy"),
             NotACopy => (StatusCode::CONFLICT, "not_a_copy"),
-            BucketDiffers => (StatusCode::CONFLICT, "bucket_differs"),
+            BucketDiffers(_) => (StatusCode::CONFLICT, "bucket_differs"),
             NoSuchKey => (StatusCode::NOT_FOUND, "not_found"),
             Store(error) => return error.into(),
         };

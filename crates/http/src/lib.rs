@@ -340,7 +340,15 @@ impl Api {
     async fn status_for(&self, mut call: Call) -> Result<Reply, Failure> {
         let wants_history = call.query.flag("history")?;
         call.query.finish()?;
-        let (mut status, allowed) = (self.status().await?, call.grant.span());
+        let (status, mirrors) = futures_util::future::join(self.status(), self.mirrored_copies(&call)).await;
+        let (mut status, allowed) = (status?, call.grant.span());
+        for (prefix, progress) in mirrors {
+            let lag_seconds = Some(progress.lag_seconds).filter(|lag| lag.is_finite());
+            status.mirrors.insert(
+                prefix,
+                oncekv_service::MirrorStatus { lag_seconds, has_diverged: progress.diverged.is_some() },
+            );
+        }
         status.unavailable = status.unavailable.iter().filter_map(|outage| outage.within(&allowed)).collect();
         let own = &call.grant.prefix;
         status.copies = self.access.known_copies();

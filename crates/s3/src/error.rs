@@ -55,7 +55,7 @@ pub fn denied(error: AccessError) -> S3Error {
     match error {
         AccessError::Store(error) => failed(error),
         AccessError::BadCredentials | AccessError::NoSuchKey => s3_error!(InvalidAccessKeyId, "{error}"),
-        AccessError::OverlapsCopy | AccessError::NotACopy | AccessError::BucketDiffers => {
+        AccessError::OverlapsCopy | AccessError::NotACopy | AccessError::BucketDiffers(_) => {
             s3_error!(InvalidBucketState, "{error}")
         }
         AccessError::Invalid(_) => s3_error!(InvalidArgument, "{error}"),

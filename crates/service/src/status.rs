@@ -84,6 +84,17 @@ pub struct ClusterStatus {
     #[serde(skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     #[cbor(skip)]
     pub copies: std::collections::BTreeMap<String, String>,
+    /// Those of them that a mirror keeps.
+    #[serde(skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    #[cbor(skip)]
+    pub mirrors: std::collections::BTreeMap<String, MirrorStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MirrorStatus {
+    /// `None` until the first copy is whole, or while that can't be read.
+    pub lag_seconds: Option<f64>,
+    pub has_diverged: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

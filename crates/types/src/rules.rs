@@ -114,6 +114,46 @@ pub struct Lifecycle {
     pub abort_upload_days: Option<u32>,
 }
 
+/// A copy's prefix lies inside a bucket, and can't change that for itself. This has what the source's bucket does.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the prefix lies in a bucket whose settings are not its source's; give that bucket the versioning {} and the lifecycle {:?}",
+    .0.versioning.map_or("that a new one has", |it| if it == Versioning::Enabled { "Enabled" } else { "Suspended" }),
+    Vec::from_iter(.0.lifecycle.iter().map(Lifecycle::describe))
+)]
+pub struct BucketDiffers(BucketRules);
+
+impl Lifecycle {
+    /// In the words of S3.
+    fn describe(&self) -> String {
+        let fields = [
+            ("Expiration Days", self.expire_days.map(u64::from)),
+            ("Expiration Date in Unix seconds", self.expire_unix_ms.map(|ms| ms / 1000)),
+            ("NoncurrentDays", self.noncurrent_days.map(u64::from)),
+            ("NewerNoncurrentVersions", self.newer_noncurrent.map(u64::from)),
+            ("ExpiredObjectDeleteMarker", self.expires_lone_markers.map(u64::from)),
+            ("DaysAfterInitiation", self.abort_upload_days.map(u64::from)),
+        ];
+        let set = fields.into_iter().filter_map(|(name, number)| Some(format!(", {name} {}", number?)));
+        format!("Prefix '{}'{}", self.prefix, String::from_iter(set))
+    }
+}
+
+impl PrefixRules {
+    /// For what a prefix inherits at a copy, and at its source.
+    pub fn check_bucket_against(&self, source: &Self) -> Result<(), BucketDiffers> {
+        // Without what differs between two buckets that treat their objects alike.
+        let [own, theirs] = [self, source].map(|rules| {
+            let BucketRules { versioning, mut lifecycle, .. } = rules.bucket.clone().unwrap_or_default();
+            lifecycle.retain(|it| it.is_enabled);
+            lifecycle.iter_mut().for_each(|it| (it.id, it.has_filter) = Default::default());
+            lifecycle.sort_by_cached_key(Lifecycle::describe);
+            BucketRules { versioning, lifecycle, ..BucketRules::default() }
+        });
+        if own == theirs { Ok(()) } else { Err(BucketDiffers(theirs)) }
+    }
+}
+
 #[derive(Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(from = "BTreeMap<String, PrefixRules>")]
 pub struct Rules(BTreeMap<Key, PrefixRules>);

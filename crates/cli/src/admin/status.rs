@@ -143,6 +143,13 @@ fn render(status: &ClusterStatus) -> String {
     let mut lines =
         [vec![verdict(status)], problems, steps.iter().map(|step| format!("Next: {step}")).collect()].concat();
     lines.extend(status.copies.iter().map(super::rules::describe_copy));
+    lines.extend(status.mirrors.iter().map(|(prefix, mirror)| match mirror.lag_seconds {
+        _ if mirror.has_diverged => {
+            format!("{prefix:?} has diverged from its source, and waits for `mirror --overwrite`")
+        }
+        Some(lag) => format!("{prefix:?} is {lag:.1} s behind its source"),
+        None => format!("{prefix:?} is incomplete, or its lag can't be read"),
+    }));
     let moving = if status.ranges_moving > 0 {
         format!("; {} moving", counted(status.ranges_moving, "range"))
     } else {

@@ -230,6 +230,7 @@ fn a_target_refuses_clients_writes_and_changes_of_rules_until_it_is_promoted() {
         target.pipe(b"own", command).fails_with("--promote");
     }
     assert_equal(&source, &target);
+    assert!(target.run("status").text().contains("s behind its source"));
     assert_eq!(mirror(&source, &target, "--promote").json()["is_whole"], true);
     put(&target, "a b", "own");
 }

@@ -1,7 +1,9 @@
 //! A mirror in three processes that die and freeze, between two secure clusters that are both under faults.
 //!
-//! Each key has one writer, which notes its states in order. What readers see at the target must follow that order. Another
-//! writer gives a *ledger*'s keys one number in each batch. The target is promoted now and then, and must then have one number too.
+//! Each key has one writer, which notes its states in order. What readers see at the target must follow that order.
+//!
+//! A second mirror copies a *ledger*, whose keys all get one number in each batch. It is killed now and then, and its target is
+//! promoted. That must then have one number too.
 
 use super::large::large_put;
 use crate::{
@@ -21,7 +23,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::{
     collections::BTreeMap,
     fs::File,
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -33,8 +35,9 @@ use std::{
 const PREFIX: &str = "mirrored/";
 const WRITERS: usize = 6;
 const KEYS: usize = 300;
-/// The ledger has a key beside each of these, and so in many ranges.
-const LEDGER: [usize; 6] = [0, 7, 40, 120, 210, 299];
+const LEDGER: &str = "ledger/";
+/// So many keys, each with enough beside it to fill a range.
+const ACCOUNTS: usize = 5;
 /// The first keeps its versions for long enough that the sites can be compared. The next erases some all the time.
 const RULES: [(&str, &str); 2] = [("1", r#"{"history":{}}"#), ("0", r#"{"history":{"for":"4s"}}"#)];
 
@@ -55,7 +58,7 @@ impl States {
         let mut found = BTreeMap::from_iter((0..=KEYS).map(|number| (key(number), None)));
         for entry in client.scan(&ScanPlan::whole(PREFIX)).context("a scan failed")? {
             if let Entry::Item { key, seen } = entry {
-                found.entry(key).and_modify(|state| *state = Some(seen));
+                found.insert(key, Some(seen));
             }
         }
         // The target's own record has none of the writes.
@@ -90,8 +93,8 @@ fn write(client: &Client, change: &Change, written: &States) -> Result<()> {
     Ok(())
 }
 
-fn ledger_keys() -> [String; LEDGER.len()] {
-    LEDGER.map(|number| key(number) + "-ledger")
+fn ledger_keys() -> [String; ACCOUNTS] {
+    std::array::from_fn(|number| format!("{LEDGER}{number}"))
 }
 
 /// It needs no answer, since any number will do.
@@ -108,8 +111,7 @@ fn drill(command: &impl Fn() -> Command, target: &Client) -> Result<()> {
     let number = |key: &String| eventually(DEADLINE, || target.at_next().call("GET", &format!("/v1/kv/{key}")));
     let numbers = ledger_keys().iter().map(number).collect::<Result<Vec<_>>>()?;
     ensure!(numbers.iter().all(|number| *number == numbers[0]), "a promoted target has half of a batch: {numbers:?}");
-    // Its rule may have erased versions meanwhile.
-    run(&["--once", "--resume", "--overwrite", "--yes"]).map(drop)
+    run(&["--once", "--resume"]).map(drop)
 }
 
 /// The records of the versions that no rule erases.
@@ -128,12 +130,12 @@ impl Drop for Process {
     }
 }
 
-fn command(source: &Trial, target: &Trial) -> impl Fn() -> Command + Clone + use<> {
+fn command(source: &Trial, target: &Trial, prefix: &'static str) -> impl Fn() -> Command + Clone + use<> {
     let urls = |site: &Trial| Vec::from_iter(site.cluster.endpoints().into_iter().map(|it| it.http)).join(",");
     let (from, to, secrets) = (urls(source), urls(target), target.cluster.folder().join("secrets/127.0.0.1"));
     let (client, binary) = (source.client.clone(), source.binary.clone());
     move || {
-        let mut command = client.command(&binary, &["mirror", PREFIX, "--endpoint", &from, "--to", &to]);
+        let mut command = client.command(&binary, &["mirror", prefix, "--endpoint", &from, "--to", &to]);
         command.arg("--to-ca").arg(secrets.join("ca.crt")).arg("--to-token-file").arg(secrets.join("admin.key"));
         command
     }
@@ -151,22 +153,28 @@ pub fn mirror(bench: &Bench, time: Duration) -> Result<()> {
 }
 
 fn mirror_under_faults(source: &mut Trial, target: &mut Trial, time: Duration) -> Result<()> {
-    let (written, seen, command) = (Arc::<States>::default(), Arc::<States>::default(), command(source, target));
+    let [command, of_drills] = [PREFIX, LEDGER].map(|prefix| command(source, target, prefix));
+    let (written, seen) = (Arc::<States>::default(), Arc::<States>::default());
     for (prefix, rule) in RULES {
         source.until(|client| client.call_with("PUT", &format!("/v1/rules/{PREFIX}{prefix}"), rule))?;
     }
     source.until(|client| write_ledger(client, 0))?;
-    eventually(DEADLINE, || output_of(command().arg("--once")))?;
+    for key in ledger_keys() {
+        source.client.must_write(&Change::put(&format!("{key}/filling"), 900_000))?;
+    }
+    eventually(DEADLINE, || output_of(of_drills().arg("--once")))?;
     let (mut crowd, mut keeper, mut number) = (Crowd::default(), source.client.sibling(WRITERS), 0);
     crowd.add(move || {
         (keeper, number) = (keeper.at_next(), number + 1);
         let _it_may_be_down = write_ledger(&keeper, number);
         thread::sleep(Duration::from_millis(30));
     });
-    let (client, of_drills, drills) = (target.client.clone(), command.clone(), Arc::<AtomicUsize>::default());
+    let (client, drills) = (target.client.clone(), Arc::<AtomicUsize>::default());
     let (mut rng, counted) = (SmallRng::seed_from_u64(source.rng.random()), drills.clone());
     crowd.add(move || {
-        thread::sleep(Duration::from_millis(rng.random_range(3000..12_000)));
+        let running = of_drills().stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Process);
+        thread::sleep(Duration::from_millis(rng.random_range(300..3000)));
+        drop(running.expect("the nodes have started"));
         drill(&of_drills, &client).unwrap_or_else(|error| client.record.wrong(format_args!("{error:#}")));
         counted.fetch_add(1, Relaxed);
     });
@@ -205,10 +213,10 @@ fn mirror_under_faults(source: &mut Trial, target: &mut Trial, time: Duration) -
                 kill_process(Pid::from_child(child), signal).expect("it has not been waited for");
                 thread::sleep(Duration::from_millis(rng.random_range(0..most_ms)));
             }
-            // It ends once the target is promoted, and refuses to start until it is a copy again.
+            // It refuses to start while a site is down.
             let exit = child.try_wait().expect("it is our child");
             exit.iter()
-                .filter(|exit| !matches!(exit.code(), Some(0 | 1)))
+                .filter(|exit| exit.code() != Some(1))
                 .for_each(|exit| record.wrong(format_args!("a mirror ended with {exit}")));
             running.take_if(|_| exit.is_some() || rng.random_bool(0.3));
         });

@@ -70,7 +70,10 @@ fn a_drill_that_only_reads_ends_with_resume_and_one_that_writes_with_overwrite()
     put(&target, "changed own", "drill");
     remove(&target, "deleted");
     destroy(&source, "replaced", 0);
-    assert_eq!(losses(&source, &target, "--resume"), ["value changed", "delete deleted", "value own"]);
+    put(&source, "later", "third");
+    assert_eq!(losses(&source, &target, "--resume"), ["value changed", "value own", "delete deleted"]);
+    target.run("purge").text();
+    assert_eq!(losses(&source, &target, "--resume"), ["value changed", "value own", "delete deleted"]);
     assert!(!is_locked(&target));
     mirror(&source, &target, "--once --resume").fails_with("has changed since");
     assert!(is_locked(&target) && values(&target, ["changed", "replaced"]) == ["drill", "first"]);
@@ -120,6 +123,7 @@ fn what_recover_takes_from_the_source_stays_at_the_target() {
     let _running = Running::start(&source, &target, "mirror.log");
     until("it says so", || last_report(&source, "mirror.log")["diverged"] == "source_lost_writes");
     mirror(&source, &target, "--once").fails_with("`recover`");
+    assert_eq!(target.run("status --json").json()["mirrors"][""]["has_diverged"], true);
     assert!(target.node(1).get("/metrics/cluster").text().contains("oncekv_mirror_conflicts{prefix=\"\"} 1"));
     assert_eq!(losses(&source, &target, ""), ["value a", "value deleted", "value kept", "version kept", "value new"]);
     assert!((everything(&target), rules(&target)) == before);

@@ -132,6 +132,20 @@ fn a_bucket_that_is_there_already_gets_the_source_s_versioning_and_goes_with_its
 }
 
 #[test]
+fn a_prefix_inside_a_bucket_is_not_switched_until_the_target_s_bucket_has_the_same_versioning() {
+    let [source, target] = sites();
+    assert_eq!([&source, &target].map(|site| bucket(site, "PUT")), [200; 2]);
+    versioning(&source, Some("Enabled"));
+    let run = |options: &str| source.run(&format!("mirror docs/ada/ --to {} {options}", target.endpoint()));
+    ["--once", "--switch"].iter().for_each(|option| run(option).fails_with("the versioning Enabled"));
+    put(&source, "docs/ada/a", "the source still takes writes");
+    run("--promote").fails_with("the versioning Enabled");
+    versioning(&target, Some("Enabled"));
+    run("--promote").text();
+    put(&target, "docs/ada/a", "and now the target does");
+}
+
+#[test]
 fn a_prefix_that_is_promoted_keeps_the_rule_that_it_inherited_at_its_source() {
     let [source, target] = sites();
     source.run("rule set --all --history").text();

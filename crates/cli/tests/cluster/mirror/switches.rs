@@ -103,7 +103,7 @@ fn after_a_disaster_the_old_site_keeps_the_writes_that_never_left_it() {
     mirror(&west, &east, "--once").fails_with("has changed since");
     assert!(is_locked(&east));
     assert_eq!(values(&east, ["a", "b", "c", "deleted", "new"]), ["stranded", "first", "first", "-", "stranded"]);
-    assert_eq!(losses(&west, &east, ""), ["value a", "delete deleted", "value new"]);
+    assert_eq!(losses(&west, &east, ""), ["value a", "value new", "delete deleted"]);
     overwrite(&west, &east);
 }
 
