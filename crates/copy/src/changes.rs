@@ -31,7 +31,14 @@ pub(crate) struct Change {
 
 impl Change {
     fn of(Entry { position, row, is_large, .. }: Entry) -> Self {
-        Self { key: position.client_key(), order: position.order(), row, is_large, is_known: is_large, has_base: true }
+        Self {
+            key: position.installed().client_key(),
+            order: position.order(),
+            row,
+            is_large,
+            is_known: is_large,
+            has_base: true,
+        }
     }
 
     pub fn has_value(&self) -> bool {
@@ -163,7 +170,7 @@ impl<'a, T: Transport> Changes<'a, T> {
 
 /// What would give the target the source's rows, in the order of their positions.
 fn differences(mut source: Rows, target: &Rows) -> Vec<Change> {
-    let name = |entry: &Entry| Some((entry.position.client_key(), entry.row.as_ref()?.version));
+    let name = |entry: &Entry| Some((entry.position.installed().client_key(), entry.row.as_ref()?.version));
     let known = BTreeSet::from_iter(target.values().filter_map(name));
     for (position, own) in target {
         let is_same = |(wanted, own): (&Row, &Row)| wanted.is_same_as(own) && (own.shares_date || !wanted.shares_date);

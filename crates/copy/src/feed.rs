@@ -147,7 +147,7 @@ impl<T: Transport> Feed<T> {
             let end = listing.page_end().await?.min(span.end.clone());
             let rows = listing.with_staged(&Span { start: span.start.clone(), end: end.clone() }).await?.into_values();
             let rows = rows.filter_map(|Entry { position, row, .. }| {
-                Some(ListedRow { key: position.client_key(), order: position.order(), row: row? })
+                Some(ListedRow { key: position.installed().client_key(), order: position.order(), row: row? })
             });
             Ok((rows.collect(), (end < span.end).then_some(end)))
         };

@@ -102,13 +102,14 @@ impl<'a, T: Transport> Listing<'a, T> {
     /// The same, for the rows that they will see once all that is staged has been installed.
     pub async fn with_staged(&mut self, window: &Span) -> Result<Rows> {
         let mut entries = self.until(&window.end).await?;
-        // A key's staged rows lie after the keys that go on from it with a zero byte. Those of the longest come first.
-        let mut beyond = Vec::from_iter(window.end.parted_keys().map(|key| key.staged_rows().from(&window.end)));
-        beyond.reverse();
+        // A key's staged rows lie after the keys that go on from it with a zero byte.
+        let spans = window.end.parted_keys().flat_map(|key| [Span::only(&key.padded_staged_row()), key.staged_rows()]);
+        let mut beyond = Vec::from_iter(spans.map(|span| span.from(&window.end)));
+        beyond.sort_by(|one, other| one.start.cmp(&other.start));
         entries.extend(Listing::of(self.site, self.cut, beyond).until(&Key::END).await?);
         let mut rows = Rows::new();
         for entry in entries {
-            let position = entry.position.client_key().row(entry.position.order());
+            let position = entry.position.installed();
             match entry.row {
                 _ if !window.contains(&position) => None,
                 Some(_) => rows.insert(position, entry),

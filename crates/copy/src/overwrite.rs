@@ -57,7 +57,8 @@ pub(crate) async fn list_losses<T: Transport>(
                 Some(_) => entry.position.order().is_none_or(|order| !order.is_marker),
                 None => is_change(entry) && !entry.position.is_in_history(),
             });
-            let theirs = rows_of(source, page.iter().map(|entry| entry.position.client_key()).collect()).await?;
+            let theirs =
+                rows_of(source, page.iter().map(|entry| entry.position.installed().client_key()).collect()).await?;
             page.into_iter().filter_map(|entry| loss(entry, &theirs, has_lost)).for_each(&mut *each);
         }
         Ok(())
@@ -79,7 +80,7 @@ async fn rows_of<T: Transport>(site: &Site<T>, keys: BTreeSet<Key>) -> Result<BT
 }
 
 fn loss(entry: Entry, source: &BTreeMap<Key, Vec<Row>>, has_lost: bool) -> Option<Loss> {
-    let (key, Entry { position, row, is_mirrored, .. }) = (entry.position.client_key(), entry);
+    let (key, Entry { position, row, is_mirrored, .. }) = (entry.position.installed().client_key(), entry);
     let theirs = source.get(&key).map_or(&[][..], Vec::as_slice);
     let current = theirs.first().filter(|row| row.replaced_unix_ms.is_none());
     let kind = match &row {

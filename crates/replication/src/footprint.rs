@@ -76,7 +76,7 @@ impl Command {
         match self {
             Self::Write(write) => {
                 range.span.contains(&write.key)
-                    && (!write.key.is_staged_row() || range.span.covers(&write.key.client_key().with_history()))
+                    && (!write.key.is_staged_row() || range.span.contains(&write.key.installed().client_key()))
                     && write.batch().is_none_or(|it| it.is_for(range))
             }
             Self::Resolve(Resolution { keys, taken, .. }) => {
@@ -88,7 +88,7 @@ impl Command {
             Self::EraseTombstones { keys, .. } | Self::EraseKept(keys) => {
                 keys.iter().all(|key| range.span.contains(key))
             }
-            Self::Install(install) => install.keys.iter().all(|key| range.span.covers(&key.with_history())),
+            Self::Install(install) => install.keys.iter().all(|key| range.span.contains(key)),
             Self::Barrier
             | Self::Check(_)
             | Self::CleanBundles(_)

@@ -3,7 +3,7 @@
 //! A hidden key is its client's key, a zero byte, a byte that no text has, and a few more. So it lies just after that key.
 //! A history has the kept versions, the newest first, then its tombstone, and then a copy's [staged rows](crate::Stage).
 
-use crate::{BootId, BundleName, Fingerprint, Item, Key, Order, Span, Staging, Stamp, Version};
+use crate::{BootId, BundleName, Fingerprint, Item, Key, MAX_KEY_BYTES, Order, Span, Staging, Stamp, Version};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -281,6 +281,25 @@ impl Key {
         self.in_history(order.map_or(STAGED_CURRENT, |order| STAGED_KEPT | order.number()))
     }
 
+    /// Format 7. Where its current value is staged if its range ends before its history. That is the history of the same key,
+    /// padded with zero bytes until it is too long to exist. No range ends before that.
+    pub fn padded_staged_row(&self) -> Self {
+        let zeros = (MAX_KEY_BYTES + 2).saturating_sub(self.raw().len());
+        Self::from_raw(&[self.raw(), &vec![0; zeros]].concat()).in_history(STAGED_CURRENT | zeros as u128)
+    }
+
+    /// Where a staged row goes when it is installed. Any other key is its own.
+    pub fn installed(&self) -> Self {
+        let own = self.client_key();
+        match self.number_in_history() {
+            Some(number @ STAGED_CURRENT..STAGED_KEPT) => {
+                Self::from_raw(&own.raw()[..own.raw().len().saturating_sub((number - STAGED_CURRENT) as usize)])
+            }
+            Some(STAGED_KEPT..) => own.row(self.order()),
+            _ => self.clone(),
+        }
+    }
+
     pub fn is_staged_row(&self) -> bool {
         self.number_in_history().is_some_and(|number| number >= STAGED_CURRENT)
     }
@@ -422,7 +441,17 @@ mod tests {
             assert_eq!(hidden.is_staged_row(), !hidden.is_history_tombstone());
             assert_eq!(hidden.is_staged_row(), key.staged_rows().contains(&hidden));
         }
-        assert!(staged.iter().all(|(hidden, order)| hidden.order() == *order));
+        assert!(staged.iter().all(|(hidden, order)| hidden.order() == *order && hidden.installed() == key.row(*order)));
+    }
+
+    #[test]
+    fn a_padded_staged_row_lies_before_every_bound_that_can_follow_its_key() {
+        for name in ["a".into(), "a\0".into(), "a".repeat(MAX_KEY_BYTES - 2)] {
+            let key = Key::user(&name).unwrap();
+            let (padded, nearest) = (key.padded_staged_row(), format!("{name:\0<0$}\u{1}", MAX_KEY_BYTES - 1));
+            assert!(key < padded && padded < Key::user(&nearest).unwrap());
+            assert!(padded.is_staged_row() && padded.order().is_none() && padded.installed() == key);
+        }
     }
 
     #[test]

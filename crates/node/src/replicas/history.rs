@@ -48,9 +48,15 @@ pub fn kept_from<'a>(
 
 /// All that may have blobs of the key: its newest version, its staged rows, and its other versions.
 pub fn with_staged<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
-    let staged = [key.staged_rows()].into_iter().flat_map(|span| view.items(&span));
     let mut versions = versions(view, key);
-    versions.next().into_iter().chain(staged).chain(versions)
+    versions.next().into_iter().chain(staged(view, key)).chain(versions)
+}
+
+/// The current value first, and then the newest.
+pub fn staged<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
+    let padded =
+        [key.padded_staged_row()].into_iter().filter_map(|at| Some(view.item(&at).transpose()?.map(|it| (at, it))));
+    padded.chain([key.staged_rows()].into_iter().flat_map(|span| view.items(&span)))
 }
 
 /// The hidden keys of the key's unnamed versions from there on. It may take 10 ms, so it is not for the loop.
@@ -88,9 +94,9 @@ fn has_enough_markers(view: &View, key: &Key) -> Result<bool> {
 /// Looks under the same row, staged or installed, and among the newest of the same client's key.
 pub fn locate(view: &View, key: &Key, blob: Version) -> Result<Option<Located>> {
     let own = key.client_key();
-    let twin = if key.is_staged_row() { own.row(key.order()) } else { own.staged_row(key.order()) };
+    let twin = if key.is_staged_row() { key.installed() } else { own.staged_row(key.order()) };
     let twin = view.item(&twin)?.map(|record| Ok((twin, record)));
-    let staged = [own.staged_rows()].into_iter().flat_map(|span| view.items(&span).take(NEWEST_SEARCHED));
+    let staged = staged(view, &own).take(NEWEST_SEARCHED);
     let mut newest = twin.into_iter().chain(versions(view, &own).take(NEWEST_SEARCHED)).chain(staged);
     newest.find_map(|row| row.map(|(key, record)| record.locate_version(&key, blob)).transpose()).transpose()
 }

@@ -409,7 +409,9 @@ impl Remains {
         tracing::warn!(?key, ?setback, "a forced recovery may have cost this key its last write");
         match key.is_in_history() {
             // A staged value may be the last copy of its source's last write.
-            true if key.order().is_none() => _ = self.setbacks.entry(key.client_key()).or_insert(Setback::Older),
+            true if key.order().is_none() => {
+                _ = self.setbacks.entry(key.installed().client_key()).or_insert(Setback::Older)
+            }
             true => _ = self.setbacks.entry(key.client_key()).or_insert(Setback::LostVersion),
             false => _ = self.setbacks.insert(key, setback),
         }

@@ -12,6 +12,7 @@ use oncekv_types::{
     Form, GivenDate, Installing, Item, Key, MAX_VERSIONS, MirrorRefusal, Order, Outcome, PIECES, Row, Staging, Stamp,
     Stamped, Step, Version, VersionInfo,
 };
+use std::collections::BTreeSet;
 
 const STALE: Fate = Fate::Written(Outcome::NotMirrored(MirrorRefusal::Stale));
 
@@ -28,7 +29,7 @@ pub struct KeyInstall {
 
 impl KeyInstall {
     pub fn of(view: &View, key: &Key, installing: Installing) -> Result<Self> {
-        let staged: Vec<_> = view.items(&key.staged_rows()).map_ok(|(at, record)| (at, record.item)).try_collect()?;
+        let staged: Vec<_> = history::staged(view, key).map_ok(|(at, record)| (at, record.item)).try_collect()?;
         let is_taken = |(_, item): &(Key, Item)| installing.takes(item.staged().expect("it lies among staged rows"));
         let (taken, left): (Vec<_>, Vec<_>) = staged.into_iter().partition(is_taken);
         let is_dropped = match installing {
@@ -39,14 +40,13 @@ impl KeyInstall {
         let mut restamped = Vec::new();
         let mut added = taken.iter().filter(|(_, item)| !is_dropped && !is_removal(item));
         if let Some(oldest) = added.next_back().and_then(|(at, _)| Some(key.kept_at(at.order()?))) {
+            let replaced = BTreeSet::from_iter(taken.iter().map(|(at, _)| at.order()));
             for row in history::versions(view, key) {
                 let (at, record) = row?;
                 if at >= oldest {
                     break;
                 }
-                let staged = key.staged_row(at.order());
-                restamped
-                    .extend(taken.binary_search_by_key(&&staged, |it| &it.0).is_err().then_some((at, record.item)));
+                restamped.extend((!replaced.contains(&at.order())).then_some((at, record.item)));
             }
         }
         Ok(Self { is_dropped, taken, restamped, least_left: left.iter().map(|(_, item)| item.stamp()).min() })
@@ -55,6 +55,13 @@ impl KeyInstall {
 
 fn is_removal(item: &Item) -> bool {
     item.staged().is_some_and(|staged| staged.is_removal)
+}
+
+/// A current value has two places where it may be staged, and is in at most one.
+fn is_staged_elsewhere(view: &View, at: &Key) -> Result<bool> {
+    let key = Some(at.installed()).filter(|key| !key.is_kept());
+    let other = key.and_then(|key| [key.staged_row(None), key.padded_staged_row()].into_iter().find(|it| it != at));
+    Ok(other.map(|other| view.item(&other)).transpose()?.flatten().is_some())
 }
 
 /// Whether the item's blobs give the row's value.
@@ -125,7 +132,7 @@ impl Applying<'_> {
             (None, Some(row)) if lender.is_some() => lent.as_ref().is_some_and(|lent| has_value_of(lent, row)),
             _ => true,
         };
-        if !is_lent {
+        if !is_lent || is_staged_elsewhere(self.env.store.view(), at)? {
             return Ok(self.refuse(place, Fate::Void));
         }
         stamps.has_kept = true;
@@ -155,7 +162,7 @@ impl Applying<'_> {
             }
             (None, None) => {
                 old.iter().for_each(|old| self.delete(at, old));
-                if !staging.is_removal || self.env.store.view().item(&at.client_key().row(at.order()))?.is_some() {
+                if !staging.is_removal || self.env.store.view().item(&at.installed())?.is_some() {
                     self.note_stored(at, None, &item);
                     self.env.store.writable(self.replicas.custody).put_empty(at, item, self.as_of);
                 }

@@ -147,8 +147,8 @@ fn find(
         if !row.is_staged_row() {
             continue;
         }
-        let key = row.client_key();
-        judged_until = key.history().end;
+        let key = row.installed().client_key();
+        judged_until = if key == row.client_key() { key.history().end } else { row.successor() };
         // A bound with a zero byte can lie between a key and its history.
         if !span.contains(&key) {
             found.least_left = Some(Stamp(1));

@@ -226,8 +226,8 @@ impl Leader {
         if let Some(guard) = &stage.guard {
             write.guarded_at = Some(self.pass_guard(&key, guard).await?);
         }
-        let at = key.staged_row(stage.order);
-        let (command, blob) = match self.plan_staging(&key, write.version, stage).await? {
+        let at = self.place_to_stage(&key, stage.order).await?;
+        let (command, blob) = match self.plan_staging(&at, write.version, stage).await? {
             Ok(planned) => planned,
             Err(refusal) => return Ok(Outcome::NotMirrored(refusal)),
         };

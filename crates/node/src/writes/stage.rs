@@ -51,17 +51,26 @@ enum Stored {
 type Refusable<T> = Served<std::result::Result<T, MirrorRefusal>>;
 
 impl Leader {
+    /// Where in the index the row is to be staged.
+    pub(super) async fn place_to_stage(&self, key: &Key, order: Option<Order>) -> Served<Key> {
+        let (usual, padded) = (key.staged_row(order), key.padded_staged_row());
+        self.cx.warm([key, &usual, &padded]).await?;
+        self.cx.with(|replicas, env| {
+            let span = &replicas.serving(key).ok_or_else(|| env.elsewhere(key))?.range().span;
+            let is_padded = order.is_none() && (!span.contains(&usual) || env.store.view().item(&padded)?.is_some());
+            let at = if is_padded { padded } else { usual };
+            if span.contains(&at) { Ok(at) } else { Err(Error::TooManyVersions.into()) }
+        })
+    }
+
     /// Returns the command, and the blob that goes with it.
     pub(super) async fn plan_staging(
         &self,
-        key: &Key,
+        at: &Key,
         id: Version,
         Stage { ticket, round, order, row, content, .. }: Stage,
     ) -> Refusable<(StageCommand, Option<Value>)> {
-        let has_room = self.cx.with(|replicas, _| Some(replicas.serving(key)?.range().span.covers(&key.history())));
-        if !has_room.ok_or_else(|| self.cx.elsewhere(key))? {
-            return Err(Error::TooManyVersions.into());
-        }
+        let key = &at.client_key();
         let command = StageCommand { ticket, round, row, put: None, base: None, lender: None, edit: None };
         let Some(row) = command.row.as_ref().filter(|_| order.is_none_or(|order| !order.is_marker)) else {
             return Ok(Ok((command, None)));
@@ -75,7 +84,7 @@ impl Leader {
             Packing::Delta { .. } => self.adopt_delta(key, order, content).await?,
             Packing::Plain | Packing::Compressed => self.adopt_whole(key, order, content, is_manifest).await?,
         };
-        self.last_staged.0.with(|last| last.put(key.clone(), key.staged_row(order)));
+        self.last_staged.0.with(|last| last.put(key.clone(), at.clone()));
         Ok(stored.map(|stored| match stored {
             Stored::Tail { edit, lender } => (StageCommand { edit: Some(edit), lender: Some(lender), ..command }, None),
             Stored::Blob { encoded: Encoded { blob, form }, base, lender } => {
@@ -96,6 +105,10 @@ impl Leader {
         order: Option<Order>,
         is_wanted: impl Fn(&Record) -> bool + Send + 'static,
     ) -> Served<Option<Lender>> {
+        // The rows of a padded key are those of several.
+        if !key.could_be_stored() {
+            return Ok(None);
+        }
         let (view, key) = (self.cx.env(|env| env.store.view().clone()), key.clone());
         let last = self.last_staged.0.with(|last| last.get(&key).cloned());
         let look = move |view: &View| {
@@ -106,7 +119,6 @@ impl Leader {
 
     /// A row of the key that has this one's value. The current one is tried first, as no other row is staged in its place.
     async fn twin(&self, key: &Key, order: Option<Order>, row: &Row) -> Served<Option<Key>> {
-        self.cx.warm([key]).await?;
         if self.cx.env(|env| env.store.view().item(key))?.is_some_and(|current| has_value_of(&current.item, row)) {
             return Ok(Some(key.clone()));
         }

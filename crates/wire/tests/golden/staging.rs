@@ -36,6 +36,9 @@ fn staged_rows() {
     golden.variants([Installed::Step { keys: 1, next: key() }, Installed::Stale]);
     golden.record(Outcome::NotMirrored(MirrorRefusal::LacksValue));
     golden.record([key().staged_row(None), key().staged_row(Some(ORDER)), key().history_tombstone()]);
+    golden.record(
+        Key::user(&"k".repeat(MAX_KEY_BYTES - 2)).unwrap().padded_staged_row().raw()[MAX_KEY_BYTES - 2..].to_vec(),
+    );
     let (order, staged) = (Some(Stamp(1)), Some(Staging { round: 2, is_removal: true }));
     let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"\n"[..].into(), checksum: Some(3) };
     let versioning = Some(VersionInfo { order, staged, ..VersionInfo::default() }.into());

@@ -35,6 +35,28 @@ fn staged_rows_outlast_a_split_a_merge_and_a_power_cut_of_every_node() {
 }
 
 #[test]
+fn a_value_is_staged_though_its_range_ends_between_keys_that_go_on_from_it_with_a_zero_byte() {
+    tell_of_a_copy(Shape::default(), |cluster| {
+        let [first, last] = ["k\0a", "k\0z"].map(copied);
+        [&first, &last].into_iter().for_each(|name| _ = version(cluster.put(0, name, 3000)));
+        let whole = range_of(cluster, &first);
+        let halve = oncekv_service::Order::Halve { range: whole.id, generation: whole.generation };
+        order(cluster, halve, |cluster| range_of(cluster, &last).id != whole.id);
+        let [installed, longer] = [("k", 1), ("k\0", 2)].map(|(name, serial)| stage_value(cluster, 1, name, serial));
+        assert_eq!(cluster.get(0, &copied("k")), Ok(Response::Absent));
+        assert_eq!(install(cluster, 1), 2);
+        stage_value(cluster, 2, "k", 3);
+        assert_eq!(["k", "k\0"].map(|name| version(cluster.get(0, &copied(name)))), [installed, longer]);
+        let (lower, right) = (range_of(cluster, &first), range_of(cluster, &last));
+        let merge = oncekv_service::Order::Merge { range: lower.id, generation: lower.generation, right };
+        order(cluster, merge, |cluster| range_of(cluster, &last).id == lower.id);
+        let latest = stage_value(cluster, 3, "k", 4);
+        assert_eq!([2, 3].map(|round| install(cluster, round)), [0, 1]);
+        assert_eq!(version(cluster.get(0, &copied("k"))), latest);
+    });
+}
+
+#[test]
 fn a_key_has_all_of_a_round_or_none_whenever_its_leader_dies() {
     tell_of_a_copy(Shape::default(), |cluster| {
         for round in 1..8 {

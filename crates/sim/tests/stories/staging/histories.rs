@@ -7,7 +7,7 @@ use crate::{
     reshaping::{HIGH, LOW, order, range_of, split},
     time_to_write,
 };
-use oncekv_types::{History, PrefixRules, Rule};
+use oncekv_types::{BucketRules, History, PrefixRules, Rule, Versioning};
 
 fn save_at_copy(cluster: &mut Cluster, name: &str) -> Version {
     let write = Write { keep: Some(Keep::default().into()), ..cluster.write(&copied(name), Some(100)) };
@@ -91,6 +91,26 @@ fn a_version_that_arrives_in_the_middle_of_a_long_history_is_found_by_its_id() {
         add(cluster, 3, 5);
         install(cluster, 3);
         assert_found(cluster, 5);
+    });
+}
+
+#[test]
+fn a_copied_value_that_expires_under_suspension_takes_the_null_version_as_it_would_at_its_source() {
+    tell(Shape::default(), |cluster| {
+        let (own, order) = (key(&copied("a")), Some(Order { stamp: Stamp(1), is_marker: false }));
+        let (mut null, mut current) = (made_up(1, "null", order), made_up(2, "current", None));
+        null.row.is_named = false;
+        current.row.attributes.insert(oncekv_types::EXPIRES.into(), (cluster.unix_ms() + 20_000).to_string());
+        let bucket = Some(BucketRules { versioning: Some(Versioning::Suspended), ..BucketRules::default() });
+        cluster.set_rules(&[(COPY, PrefixRules { bucket, ..PrefixRules::default() })]);
+        [(order, &null), (None, &current)]
+            .into_iter()
+            .for_each(|it| stage(cluster, 1, &(own.clone(), it.0), Some(it.1)));
+        install(cluster, 1);
+        cluster.sleep(secs(60));
+        let left = Vec::from_iter(history(cluster, &copied("a")).into_iter().map(|(_, bytes)| bytes));
+        assert_eq!(left, ["current", ""]);
+        ids(cluster, &copied("a")).into_iter().for_each(|id| drop(erase(cluster, &copied("a"), id).unwrap()));
     });
 }
 
