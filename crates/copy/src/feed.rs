@@ -10,7 +10,7 @@ use crate::{
 use oncekv_api::copy::{
     Base, Change, CopySettings, Entry, LargeValue, Noted, Notes, Origin, Plan, Seal, SourceState, State,
 };
-use oncekv_types::{Installing, Key, Order, Row, Span};
+use oncekv_types::{Installing, Key, Order, RangeStamps, Row, Span};
 
 /// What a restore would find in a prefix.
 #[derive(Clone, Debug, PartialEq)]
@@ -86,6 +86,8 @@ pub struct Feed<T> {
     /// `None` if it is [unlocked](Self::unlocked).
     plan: Option<Noted<Plan>>,
     round: u64,
+    /// If it is unlocked: the ranges, before it had staged anything.
+    first_ranges: Vec<RangeStamps>,
 }
 
 impl<T: Transport> Feed<T> {
@@ -126,14 +128,15 @@ impl<T: Transport> Feed<T> {
         let claim = Claim::Plan { generation: plan.note.generation, state: State::Following };
         let writer = Writer::new(target.clone(), target.span(), claim);
         writer.settle().await?;
-        Ok((Self { writer, round: plan.note.round, plan: Some(plan) }, standing))
+        Ok((Self { writer, round: plan.note.round, plan: Some(plan), first_ranges: Vec::new() }, standing))
     }
 
     /// For keys among others, in a prefix that takes writes. It has no plan, and seals nothing.
     pub async fn unlocked(target: &Site<T>) -> Result<Self> {
         let writer = Writer::new(target.clone(), target.span(), Claim::None);
         writer.settle().await?;
-        Ok(Self { writer, plan: None, round: target.notes().await?.now_unix_ms })
+        let first_ranges = target.stamps(&target.span()).await?.ranges;
+        Ok(Self { writer, plan: None, round: target.notes().await?.now_unix_ms, first_ranges })
     }
 
     /// The span's first rows as they will be once all that is staged has been installed, and where the rest begins.
@@ -197,7 +200,11 @@ impl<T: Transport> Feed<T> {
     /// Installs the staged rows of each key in the span that has no row, and drops the others'. A repeat of that may be late, so
     /// stage no more there of a key that has several rows.
     pub async fn install_absent(&self, span: &Span) -> Result<()> {
-        self.writer.install(span, Installing::IfAbsent(self.round)).await.map(drop)
+        for range in self.first_ranges.iter().filter(|range| range.span.overlaps(span)) {
+            let installing = Installing::IfAbsent { round: self.round, since: range.last };
+            self.writer.install(&range.span.intersection(span), installing).await?;
+        }
+        Ok(())
     }
 
     pub async fn drop_staged(&mut self, span: &Span) -> Result<()> {

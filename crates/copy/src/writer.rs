@@ -232,6 +232,11 @@ impl<T: Transport> Writer<T> {
                 Installed::Step { keys, next: from } => {
                     (all_keys, tries, next) = (all_keys + keys, 0, step.after(from))
                 }
+                Installed::Lost => {
+                    return Err(Error::Unfit(
+                        "a purge or `recover` has taken values that were not yet in place; run this again",
+                    ));
+                }
                 Installed::Stale if tries == TRIES => return Err(self.site.passing("it keeps being fenced")),
                 Installed::Stale => {
                     self.site.transport.sleep(FIRST_PAUSE * tries).await;

@@ -48,13 +48,20 @@ impl Cluster {
 
     /// From now on every node has these rules, even as it starts.
     pub fn keep_versions(&mut self, prefixes: &[(&str, Keep)]) {
+        self.keep_versions_beside(prefixes, None);
+    }
+
+    /// The same, and this prefix is a copy.
+    pub(crate) fn keep_versions_beside(&mut self, prefixes: &[(&str, Keep)], locked: Option<&str>) {
         let rules = |Keep { every_s, is_suspended, .. }| PrefixRules {
             rule: (!is_suspended).then_some(Rule { history: Some(History { every_s, for_s: None }), expire: None }),
             bucket: is_suspended
                 .then(|| BucketRules { versioning: Some(Versioning::Suspended), ..BucketRules::default() }),
             ..PrefixRules::default()
         };
-        let rules = Vec::from_iter(prefixes.iter().map(|&(prefix, keep)| (prefix, rules(keep))));
+        let mut rules = Vec::from_iter(prefixes.iter().map(|&(prefix, keep)| (prefix, rules(keep))));
+        let copy = Some(oncekv_types::CopyLock { source: "the load".into(), inherited: None });
+        rules.extend(locked.map(|prefix| (prefix, PrefixRules { copy, ..PrefixRules::default() })));
         let copy = Self::table(&rules, 1 + self.now.as_micros() as u64);
         self.versions.rules = Some(Request::ShareTable(copy.into(), Moment::default()));
         self.nodes().for_each(|node| self.share_lasting_rules(node));

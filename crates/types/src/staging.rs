@@ -4,7 +4,7 @@
 
 use crate::{
     Fingerprint, Form, Guard, Item, Key, LATEST_UNIX_MS, MAX_VALUE_BYTES, Mirrored, Order, PIECES, Point, Row, Sketch,
-    Span, Stamp, Value, format,
+    Span, Stamp, Stamps, Value, format,
 };
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -168,9 +168,18 @@ pub enum Installing {
     UpTo(#[n(0)] u64),
     /// The same if the key has no row. Otherwise they are dropped.
     #[n(1)]
-    IfAbsent(#[n(0)] u64),
+    IfAbsent {
+        #[n(0)]
+        round: u64,
+        /// What a point had for the range before any of them was staged.
+        #[n(1)]
+        since: Stamp,
+    },
     #[n(2)]
     Drop,
+    /// A purge drops those outside all copies. A restore that was killed may have left them.
+    #[n(3)]
+    Purge,
 }
 
 /// How a step has ended.
@@ -188,6 +197,9 @@ pub enum Installed {
     /// Its range has been fenced. Nothing changed.
     #[n(1)]
     Stale,
+    /// For [`Installing::IfAbsent`]. A purge or a forced recovery may have taken some of its rows. Nothing changed.
+    #[n(2)]
+    Lost,
 }
 
 impl Install {
@@ -209,9 +221,18 @@ impl Install {
 impl Installing {
     pub fn takes(self, staged: Staging) -> bool {
         match self {
-            Self::UpTo(round) | Self::IfAbsent(round) => staged.round <= round,
-            Self::Drop => true,
+            Self::UpTo(round) | Self::IfAbsent { round, .. } => staged.round <= round,
+            Self::Drop | Self::Purge => true,
         }
+    }
+
+    pub fn only_drops(self) -> bool {
+        matches!(self, Self::Drop | Self::Purge)
+    }
+
+    /// Whether the range may no longer have all the rows that it is for.
+    pub fn has_lost_rows(self, stamps: &Stamps) -> bool {
+        matches!(self, Self::IfAbsent { since, .. } if since < stamps.staged_horizon())
     }
 }
 

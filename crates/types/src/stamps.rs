@@ -126,9 +126,9 @@ pub struct Stamps {
     /// Format 6. Each of its bases that has come from another key is [marked](crate::Item::has_moved_base).
     #[cbor(n(14), default, skip_if = "is_default")]
     pub marks_all_bases: bool,
-    /// Format 7. See [`Self::history_horizon`].
+    /// Format 7.
     #[n(15)]
-    pub histories_from: Option<Stamp>,
+    pub row_horizons: Option<RowHorizons>,
     /// Format 6.
     #[n(16)]
     pub delays: Option<crate::CommitDelays>,
@@ -144,6 +144,23 @@ pub struct Stamps {
     /// It has the lower number, since the derived length is wrong for empty `skips` that another field follows.
     #[n(13)]
     pub purged: Option<PurgedFolders>,
+}
+
+/// How far back a range can tell copies what has become of its rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct RowHorizons {
+    /// See [`Stamps::history_horizon`].
+    #[n(0)]
+    pub history: Stamp,
+    /// See [`Stamps::staged_horizon`].
+    #[n(1)]
+    pub staged: Stamp,
+}
+
+impl RowHorizons {
+    fn and(self, other: Self) -> Self {
+        Self { history: self.history.max(other.history), staged: self.staged.max(other.staged) }
+    }
 }
 
 impl Stamps {
@@ -166,17 +183,32 @@ impl Stamps {
 
     /// Whether each entry that erases or changes a kept version leaves [a tombstone](crate::Key::history_tombstone).
     pub fn tracks_histories(&self) -> bool {
-        self.histories_from.is_some()
+        self.row_horizons.is_some()
     }
 
     /// A history that has lost or changed a version with a greater stamp than this has its tombstone.
     pub fn history_horizon(&self) -> Stamp {
-        self.histories_from.unwrap_or(if self.has_kept { self.last } else { Stamp(0) })
+        self.row_horizons().history
+    }
+
+    /// No row that was staged with a greater stamp than this has been taken from its stager.
+    pub fn staged_horizon(&self) -> Stamp {
+        self.row_horizons().staged
+    }
+
+    fn row_horizons(&self) -> RowHorizons {
+        let history = if self.has_kept { self.last } else { Stamp(0) };
+        self.row_horizons.unwrap_or(RowHorizons { history, staged: Stamp(0) })
+    }
+
+    /// The entry that is being applied drops staged rows that their stager may count on.
+    pub fn lose_staged_rows(&mut self) {
+        self.row_horizons = Some(RowHorizons { staged: self.last, ..self.row_horizons() });
     }
 
     /// The range goes on without a history's tombstone that has this stamp. No client's point ends for that.
     pub fn erase_of_history(&mut self, stamp: Stamp) {
-        self.histories_from = Some(self.history_horizon().max(stamp));
+        self.row_horizons = Some(self.row_horizons().and(RowHorizons { history: stamp, staged: Stamp(0) }));
     }
 
     /// Moves before format 6 left no mark.
@@ -188,7 +220,7 @@ impl Stamps {
     pub fn advance(&mut self, time: &EntryTime) {
         let before = self.last;
         if time.tracks_histories {
-            self.histories_from = Some(self.history_horizon());
+            self.row_horizons = Some(self.row_horizons());
         }
         self.last = Stamp(before.0 + 1).max(Stamp::at(time.cluster));
         self.greatest_order = self.greatest_order.filter(|order| *order >= self.last).map(|order| Stamp(order.0 + 1));
@@ -262,7 +294,7 @@ impl Stamps {
         other.delays.iter().for_each(|delays| self.delays.get_or_insert_default().add(delays));
         let tracks_histories = self.tracks_histories() || other.tracks_histories();
         Self {
-            histories_from: tracks_histories.then(|| self.history_horizon().max(other.history_horizon())),
+            row_horizons: tracks_histories.then(|| self.row_horizons().and(other.row_horizons())),
             greatest_order: self.greatest_order.max(other.greatest_order),
             delays: self.delays.take(),
             last: self.last.max(other.last),

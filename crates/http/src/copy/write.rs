@@ -14,8 +14,8 @@ use oncekv_gate::{Upload, UploadError, WRITE_BYTES};
 use oncekv_large::{Body, Claims, MAX_LARGE_BYTES};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Condition, Content, Error, Install, Installed, Key, MAX_VALUE_BYTES, MirrorRefusal, Outcome, Row, Span, Stage,
-    Value, Write,
+    Condition, Content, Error, Install, Installed, Installing, Key, MAX_VALUE_BYTES, MirrorRefusal, Outcome, Row, Span,
+    Stage, Value, Write,
 };
 use std::time::Duration;
 
@@ -43,13 +43,14 @@ fn check_row(call: &Call, key: &Key, stage: &Stage) -> Result<(), Failure> {
 
 async fn install(call: &Call, mut install: Install) -> Result<Installed, Failure> {
     call.grant.require_span(Role::Owner, &install.span)?;
-    if install.rest().is_empty() || !install.ticket.bounds().is_sorted() {
-        return Err(bad_body("no key is within these bounds, or this is no ticket"));
+    if install.rest().is_empty() || !install.ticket.bounds().is_sorted() || install.installing == Installing::Purge {
+        return Err(bad_body("no key is within these bounds, or no copy sends this"));
     }
     let mut all_keys = 0;
     loop {
         let (keys, next) = match call.service.call(Request::Install(install.clone().into())).await? {
             Response::Installed(Installed::Step { keys, next }) => (keys, next),
+            Response::Installed(Installed::Lost) => return Ok(Installed::Lost),
             Response::Installed(Installed::Stale) if all_keys == 0 => return Ok(Installed::Stale),
             Response::Installed(Installed::Stale) => return Ok(Installed::Step { keys: all_keys, next: install.from }),
             other => panic!("an install was answered with {other:?}"),

@@ -26,6 +26,9 @@ pub async fn step(
 ) -> Served<(Step, VersionsLeft)> {
     let part = reads::confirm(cx, &span).await?;
     let mut end = part.end.clone();
+    if is_covered {
+        end = leader.installs.drop_outside_copies(cx, part.clone()).await?;
+    }
     for kind in RowKind::ALL.iter().filter(|_| is_covered) {
         let part = Span { start: part.start.clone(), end };
         end = match kind {

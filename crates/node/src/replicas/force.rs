@@ -173,7 +173,8 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         has_had_tombstones: true,
         has_had_expiries: true,
         has_kept,
-        histories_from: known.histories_from.map(|_| last),
+        row_horizons: (known.tracks_histories() || env.formats.active() >= oncekv_types::Format::SEVENTH)
+            .then_some(oncekv_types::RowHorizons { history: last, staged: last }),
         greatest_order: greatest_order.filter(|order| *order >= last),
         // With any serial, a leader reads the rules before it takes a write.
         rules: match crate::writes::revived_rules::must_stay_noted(known.rules, env) {

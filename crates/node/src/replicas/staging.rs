@@ -34,8 +34,8 @@ impl KeyInstall {
         let (taken, left): (Vec<_>, Vec<_>) = staged.into_iter().partition(is_taken);
         let is_dropped = match installing {
             Installing::UpTo(_) => false,
-            Installing::IfAbsent(_) => history::versions(view, key).next().transpose()?.is_some(),
-            Installing::Drop => true,
+            Installing::IfAbsent { .. } => history::versions(view, key).next().transpose()?.is_some(),
+            Installing::Drop | Installing::Purge => true,
         };
         let mut restamped = Vec::new();
         let mut added = taken.iter().filter(|(_, item)| !is_dropped && !is_removal(item));
@@ -176,7 +176,13 @@ impl Applying<'_> {
         if ticket < replica.stamps.mirror_fence {
             return Ok(STALE);
         }
-        for key in keys.iter().filter(|_| installing != Installing::Drop) {
+        if installing.has_lost_rows(&replica.stamps) {
+            return Ok(Fate::Void);
+        }
+        if installing == Installing::Purge {
+            replica.stamps.lose_staged_rows();
+        }
+        for key in keys.iter().filter(|_| !installing.only_drops()) {
             if intents::get(self.env.store.view(), replica, key)?.is_some() {
                 return Ok(Fate::Void);
             }
@@ -184,8 +190,7 @@ impl Applying<'_> {
         let mut done = Step { keys: 0, next: Key::default() };
         for key in &keys {
             let install = KeyInstall::of(self.env.store.view(), key, installing)?;
-            done.keys +=
-                u64::from(!install.taken.is_empty() && (!install.is_dropped || installing == Installing::Drop));
+            done.keys += u64::from(!install.taken.is_empty() && (!install.is_dropped || installing.only_drops()));
             self.install_key(key, install)?;
         }
         Ok(Fate::Stepped(done))

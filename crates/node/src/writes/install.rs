@@ -41,6 +41,13 @@ struct Limits {
     storage: Settings,
 }
 
+/// The replica, as a step's snapshot has it.
+struct Seen {
+    range: RangeId,
+    shape: Unique,
+    last: Stamp,
+}
+
 /// What a step has found, in the index before `next`.
 struct Found {
     keys: Vec<Key>,
@@ -56,31 +63,66 @@ impl Installs {
         if cx.env(|env| env.formats.active()) < Format::SEVENTH {
             return Err(Error::Unavailable.into());
         }
-        let (start, part) = (&install.from, reads::confirm(cx, &install.rest()).await?);
-        let (view, range, shape, last, limits) = cx.with(|replicas, env| {
-            let own = replicas.serving(start).ok_or_else(|| env.elsewhere(start))?;
-            let row_bytes = (env.spare_row_bytes(own.range()) / 2).min(STEP_MEMORY_BYTES).max(env.least_step_bytes());
-            let limits = Limits { rows: env.settings.step_keys, row_bytes, storage: env.settings.storage.clone() };
-            Served::Ok((env.store.view().clone(), own.range().id, own.shape(), own.stamps().last, limits))
-        })?;
-        let (part, after) = self.first_stretch(part, shape);
-        let (walked, span, installing) = (part.clone(), install.span.clone(), install.installing);
-        let look = move |view: &View| find(view, (walked, after), (&span, installing), &limits);
-        let Found { keys, row_bytes, next, least_left } = cx.unless_stalled(cx.read_index(&view, look)).await??;
-        // What follows may wait for a merge, whose replaced tables this would keep.
-        drop(view);
+        let Install { span, from, ticket, installing } = &install;
+        let (part, span) = (reads::confirm(cx, &install.rest()).await?, span.clone());
+        if cx.with(|replicas, _| replicas.serving(from).is_some_and(|own| installing.has_lost_rows(&own.stamps()))) {
+            return Ok(Installed::Lost);
+        }
+        let (seen, found) = self.look(cx, part, *installing, move |key| span.contains(key)).await?;
+        let Found { keys, row_bytes, next, least_left } = found;
         let mut done = 0;
-        if let Some(ticket) = keys.iter().map(|key| install.ticket.within(&Span::only(key))[0].1).min() {
-            let command = Command::Install(InstallCommand { ticket, installing, keys, row_bytes }.into());
-            match commit(cx, start, range, command).await? {
+        if let Some(ticket) = keys.iter().map(|key| ticket.within(&Span::only(key))[0].1).min() {
+            let command = InstallCommand { ticket, installing: *installing, keys, row_bytes };
+            match commit(cx, from, seen.range, command).await? {
                 Fate::Stepped(step) => done = step.keys,
                 Fate::Written(_) => return Ok(Installed::Stale),
-                _ => return Err(cx.elsewhere(start)),
+                _ => return Err(cx.elsewhere(from)),
             }
         }
-        let clear_up_to = least_left.map_or(last, |left| Stamp(left.0 - 1));
-        self.note(&part.start, Stretch { end: next.clone(), shape, clear_up_to }, *start > install.span.start);
+        let clear_up_to = least_left.map_or(seen.last, |left| Stamp(left.0 - 1));
+        self.note(from, Stretch { end: next.clone(), shape: seen.shape, clear_up_to }, *from > install.span.start);
         Ok(Installed::Step { keys: done, next })
+    }
+
+    /// One step of a purge, in a part of a range that has just been confirmed. Returns where the next begins.
+    pub async fn drop_outside_copies(&self, cx: &Cx, part: Span) -> Served<Key> {
+        let start = part.start.clone();
+        let rules = cx.with(|replicas, env| match replicas.serving(&start) {
+            Some(own) if !own.stamps().has_kept || !own.stamps().tracks_histories() => Ok(None),
+            Some(own) if own.knows_rules(env) => Ok(Some((env.rules.latest().clone(), own.stamps().last))),
+            _ => Err(env.elsewhere(&start)),
+        })?;
+        // A prefix that becomes a copy is fenced after its ranges have noted that.
+        let Some((rules, ticket)) = rules else { return Ok(part.end) };
+        let (seen, Found { keys, row_bytes, next, least_left }) =
+            self.look(cx, part, Installing::Purge, move |key| !rules.is_copy(key)).await?;
+        let command = InstallCommand { ticket, installing: Installing::Purge, keys, row_bytes };
+        if !command.keys.is_empty() && !matches!(commit(cx, &start, seen.range, command).await?, Fate::Stepped(_)) {
+            return Err(cx.elsewhere(&start));
+        }
+        if least_left.is_none() {
+            self.note(&start, Stretch { end: next.clone(), shape: seen.shape, clear_up_to: seen.last }, false);
+        }
+        Ok(next)
+    }
+
+    async fn look(
+        &self,
+        cx: &Cx,
+        part: Span,
+        installing: Installing,
+        is_meant: impl Fn(&Key) -> bool + Send + 'static,
+    ) -> Served<(Seen, Found)> {
+        let (view, seen, limits) = cx.with(|replicas, env| {
+            let own = replicas.serving(&part.start).ok_or_else(|| env.elsewhere(&part.start))?;
+            let row_bytes = (env.spare_row_bytes(own.range()) / 2).min(STEP_MEMORY_BYTES).max(env.least_step_bytes());
+            let limits = Limits { rows: env.settings.step_keys, row_bytes, storage: env.settings.storage.clone() };
+            let seen = Seen { range: own.range().id, shape: own.shape(), last: own.stamps().last };
+            Served::Ok((env.store.view().clone(), seen, limits))
+        })?;
+        let stretch = self.first_stretch(part, seen.shape);
+        let look = move |view: &View| find(view, stretch, (is_meant, installing), &limits);
+        Ok((seen, cx.unless_stalled(cx.read_index(&view, look)).await??))
     }
 
     /// The beginning of the span, as far as one stamp holds for it.
@@ -126,7 +168,7 @@ impl Installs {
 fn find(
     view: &View,
     (part, after): (Span, Stamp),
-    (span, installing): (&Span, Installing),
+    (is_meant, installing): (impl Fn(&Key) -> bool, Installing),
     limits: &Limits,
 ) -> Result<Found> {
     let rows: Box<dyn Iterator<Item = Result<Key>>> = match after {
@@ -149,8 +191,8 @@ fn find(
         }
         let key = row.installed().client_key();
         judged_until = if key == row.client_key() { key.history().end } else { row.successor() };
-        // A bound with a zero byte can lie between a key and its history.
-        if !span.contains(&key) {
+        // A span's bound can lie between a key and its history, if it has a zero byte.
+        if !is_meant(&key) {
             found.least_left = Some(Stamp(1));
             continue;
         }
@@ -167,8 +209,8 @@ fn find(
 }
 
 /// It waits for a majority that takes entries, and for room in the members' indexes.
-async fn commit(cx: &Cx, start: &Key, range: RangeId, command: Command) -> Served<Fate> {
-    let deadline = cx.now() + ROOM_WITHIN;
+async fn commit(cx: &Cx, start: &Key, range: RangeId, install: InstallCommand) -> Served<Fate> {
+    let (command, deadline) = (Command::Install(install.into()), cx.now() + ROOM_WITHIN);
     loop {
         let proposed = cx.with(|replicas, env| {
             let own = replicas.get(range).filter(|own| own.group().is_leader()).ok_or_else(|| env.elsewhere(start))?;

@@ -13,6 +13,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// The check of linearizability leaves out such keys.
 pub const PREFIX: &str = "front-copy/";
+/// Only in the first may it write, and only there does a purge drop its staged rows.
+pub(super) const UNLOCKED: &str = "front-copy/open/";
+pub(super) const LOCKED: &str = "front-copy/locked/";
 /// So that the copy leaves the load its room.
 const MOST_KEYS: usize = 2;
 const MOST_ROWS: usize = 8;
@@ -103,7 +106,10 @@ impl Cluster {
     pub(super) fn begin_copying(&mut self) {
         let load_key = Load::key(self.dice.within(0..16));
         let source = Span::prefix(Key::new(Space::User, self.dice.pick(&[model::PREFIX, &load_key])));
-        let target = Key::new(Space::User, &format!("{PREFIX}{:x}/", self.dice.within(0..u64::MAX)));
+        let target = Key::new(
+            Space::User,
+            &format!("{}{:x}/", self.dice.pick(&[UNLOCKED, LOCKED]), self.dice.within(0..u64::MAX)),
+        );
         let (ahead, (installed, staged, wanted, unstaged, ticket)) =
             (self.dice.pick(&[0, 1 << 60]), Default::default());
         let copier =
@@ -147,7 +153,8 @@ impl Cluster {
                     count += keys;
                     install.after(next)
                 }
-                _ => Some(Install { ticket: self.ticket(span), ..install }),
+                Response::Installed(Installed::Stale) => Some(Install { ticket: self.ticket(span), ..install }),
+                other => panic!("an install got {other:?}"),
             };
         }
         count
@@ -267,7 +274,7 @@ impl Cluster {
                 (_, None) => {
                     cluster.coverage.hit("copy: a round installed");
                     copier.installed = copier.staged.clone();
-                    let writes = cluster.dice.chance(20);
+                    let writes = copier.target.name().starts_with(UNLOCKED) && cluster.dice.chance(30);
                     cluster.check_copy(copier, if writes { Self::write_at_copy } else { Self::read_source });
                 }
             },

@@ -47,6 +47,9 @@ impl Versions {
     pub fn on_sent(&mut self, request: &Request, now: Duration) {
         self.ledger.on_sent(request, now);
         self.may_have_staged |= matches!(request, Request::Write(Write { change: Change::Stage(_), .. }));
+        if let Request::DropBases(_) | Request::PurgeStep { .. } = request {
+            self.undone.0.push((Span::prefix(Key::new(Space::User, copier::UNLOCKED)), now + secs(60)));
+        }
         if let Request::ForceRange { range, .. } = request
             && !self.recovery_loses_nothing
         {
@@ -86,7 +89,7 @@ impl Cluster {
                 ("001/sub/", Keep { is_suspended: true, ..all }),
                 (model::PREFIX, all),
             ];
-            self.keep_versions(&rules);
+            self.keep_versions_beside(&rules, Some(copier::LOCKED));
             self.versions.ledger.begin(Span::prefix(Key::new(Space::User, "000/")));
             self.review_histories();
             (0..2).for_each(|_| self.follow_model(model::Model::default()));

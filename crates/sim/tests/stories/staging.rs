@@ -261,7 +261,7 @@ fn a_key_that_has_any_row_keeps_it_from_an_install_for_absent_keys() {
             cluster.call(0, Request::Write(write)).unwrap();
         }
         let [absent, ..] = ["absent", "deleted", "present"].map(|name| stage_value(cluster, 1, name, 1));
-        assert_eq!(cluster.install(&copy_span(), Installing::IfAbsent(1)), 1);
+        assert_eq!(cluster.install(&copy_span(), Installing::IfAbsent { round: 1, since: Stamp(0) }), 1);
         assert_eq!(install(cluster, u64::MAX), 0);
         assert_eq!(["absent", "present"].map(|name| version(cluster.get(0, &copied(name)))), [absent, own]);
         assert_eq!(cluster.get(0, &copied("deleted")), Ok(Response::Absent));

@@ -32,8 +32,13 @@ pub fn install() -> Box<Install> {
 fn staged_rows() {
     let mut golden = Golden::default();
     golden.variants([Packing::Plain, Packing::Compressed, Packing::Delta { spent_bytes: 1, sketch: None }]);
-    golden.variants([Installing::UpTo(1), Installing::IfAbsent(2), Installing::Drop]);
-    golden.variants([Installed::Step { keys: 1, next: key() }, Installed::Stale]);
+    golden.variants([
+        Installing::UpTo(1),
+        Installing::IfAbsent { round: 2, since: Stamp(3) },
+        Installing::Drop,
+        Installing::Purge,
+    ]);
+    golden.variants([Installed::Step { keys: 1, next: key() }, Installed::Stale, Installed::Lost]);
     golden.record(Outcome::NotMirrored(MirrorRefusal::LacksValue));
     golden.record([key().staged_row(None), key().staged_row(Some(ORDER)), key().history_tombstone()]);
     golden.record(
@@ -43,6 +48,7 @@ fn staged_rows() {
     let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"\n"[..].into(), checksum: Some(3) };
     let versioning = Some(VersionInfo { order, staged, ..VersionInfo::default() }.into());
     golden.record(Item { tail: Some(tail.into()), versioning, ..item() });
-    golden.record(Stamps { histories_from: Some(Stamp(1)), greatest_order: Some(Stamp(2)), ..Stamps::default() });
+    let row_horizons = Some(RowHorizons { history: Stamp(1), staged: Stamp(3) });
+    golden.record(Stamps { row_horizons, greatest_order: Some(Stamp(2)), ..Stamps::default() });
     insta::assert_snapshot!(golden);
 }

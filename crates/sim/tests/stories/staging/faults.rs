@@ -9,6 +9,7 @@ use crate::{
     spoil, time_to_write,
     versions::with_a_short_log,
 };
+use oncekv_types::{CopyLock, PrefixRules};
 
 #[test]
 fn staged_rows_outlast_a_split_a_merge_and_a_power_cut_of_every_node() {
@@ -160,6 +161,26 @@ fn recover_keeps_staged_rows_for_their_install() {
     });
 }
 
+fn lock(cluster: &mut Cluster) {
+    let copy = Some(CopyLock { source: "elsewhere".into(), inherited: None });
+    cluster.set_rules(&[(COPY, PrefixRules { copy, ..PrefixRules::default() })]);
+}
+
+#[test]
+fn a_purge_erases_rows_that_are_staged_outside_a_copy_and_their_stager_hears_of_it() {
+    tell_of_a_copy(Shape::default(), |cluster| {
+        let since = ticket_for(cluster, &key(&copied("secret-name")));
+        stage_value(cluster, 1, "secret-name", 123_456);
+        purge(cluster);
+        assert!(cluster.holders(b"value 123456").is_empty() && cluster.holders(b"secret-name").is_empty());
+        let install = Install::new(copy_span(), cluster.ticket(&copy_span()), Installing::IfAbsent { round: 1, since });
+        assert_eq!(cluster.insist(Request::Install(install.into())), Response::Installed(Installed::Lost));
+        let since = ticket_for(cluster, &key(&copied("a")));
+        stage_value(cluster, 2, "a", 1);
+        assert_eq!(cluster.install(&copy_span(), Installing::IfAbsent { round: 2, since }), 1);
+    });
+}
+
 #[test]
 fn a_purge_erases_a_base_that_only_a_staged_row_still_needs() {
     const SECRET: &[u8] = b"\xffSECRET\x00\xfe";
@@ -167,6 +188,7 @@ fn a_purge_erases_a_base_that_only_a_staged_row_still_needs() {
         let mut bytes = Vec::from_iter((0..30_000).map(|_| cluster.dice.within(0..=u8::MAX)));
         let name = (key(&copied("k")), None);
         let mut last = None;
+        lock(cluster);
         for (round, text) in (1..).zip([SECRET, b"[removed]", b"[deleted]"]) {
             install(cluster, round - 1);
             bytes[15_000..][..text.len()].copy_from_slice(text);
