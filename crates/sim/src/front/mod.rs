@@ -48,7 +48,9 @@ pub(crate) fn is_front_key(key: &Key) -> bool {
 
 /// Whether a front end's client uses it in batches.
 pub(crate) fn is_batched(key: &Key) -> bool {
-    key.name().strip_prefix(PREFIX).is_some_and(|rest| rest.starts_with("copies/") || rest.starts_with("renamed/"))
+    key.name()
+        .strip_prefix(PREFIX)
+        .is_some_and(|rest| ["copies/", "renamed/", "locked/"].iter().any(|it| rest.starts_with(it)))
 }
 
 impl Cluster {
