@@ -53,6 +53,11 @@ pub(crate) fn is_batched(key: &Key) -> bool {
         .is_some_and(|rest| ["copies/", "renamed/", "locked/"].iter().any(|it| rest.starts_with(it)))
 }
 
+/// Whether it goes from one site to the other.
+pub(crate) fn is_mirrored(key: &Key) -> bool {
+    key.name().starts_with(&sites::prefix())
+}
+
 impl Cluster {
     /// The usual load and faults, while clients use some of the front ends' protocols too.
     pub(crate) fn rampage_with_front_ends(&mut self) {

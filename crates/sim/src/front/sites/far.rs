@@ -11,7 +11,7 @@ type Fault = fn(&mut Cluster, usize);
 const FAULTS: [Fault; 9] = [
     |cluster, node| faults::crash(cluster, &[node], Cluster::kill),
     |cluster, node| faults::crash(cluster, &[node], Cluster::cut_power),
-    faults::cut_several,
+    cut_several,
     faults::pause,
     faults::partition,
     faults::degrade_links,
@@ -20,13 +20,22 @@ const FAULTS: [Fault; 9] = [
     faults::slow_disk,
 ];
 
+/// A source remembers four full stops. A mirror that has had no round beside more can't tell that it has lost nothing.
+fn cut_several(cluster: &mut Cluster, first: usize) {
+    const EVENT: &str = "fault: power cut of several";
+    if cluster.coverage.times(EVENT) < 3 {
+        cluster.coverage.hit(EVENT);
+        faults::cut_several(cluster, first);
+    }
+}
+
 impl Cluster {
     pub(super) fn start_far_site(&mut self, shape: Shape) {
         let mut far = Self::new(self.dice.within(0..=u64::MAX), shape);
         let skew_ms = self.dice.pick(&[0, 0, -3000, 3000]);
         far.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = skew_ms);
         far.start_servers();
-        far.set_load(Some(Load { keys: 0..far.shape.keys, gap: ms(20)..secs(1), ..Load::default() }));
+        far.set_load(Some(Load { keys: 0..far.shape.keys, gap: ms(100)..secs(2), ..Load::default() }));
         if self.dice.chance(50) {
             far.meddling_until = Duration::MAX;
         }
@@ -36,13 +45,14 @@ impl Cluster {
     }
 
     fn step_far_site(&mut self, faults_per_mille: u32) {
+        let is_resting = !self.has_load();
         let Some(far) = &mut self.front_ends.far else { return };
         let span = tracing::error_span!("far").entered();
         far.sleep(self.now.saturating_sub(far.now));
         if self.calm && !far.calm {
             far.end_faults();
             far.set_load(None);
-        } else if !self.calm && far.dice.within(0..1000) < faults_per_mille {
+        } else if !self.calm && !is_resting && far.dice.within(0..1000) < faults_per_mille {
             let (fault, node) = (far.dice.pick(&FAULTS), far.any_node());
             self.coverage.hit("sites: a fault at the far site");
             fault(far, node);

@@ -21,7 +21,7 @@ const NAMES: u64 = 4;
 const RULES: [&str; 4] = [r#"{"history":{}}"#, r#"{"history":{}}"#, r#"{"history":{"every":"2s"}}"#, "{}"];
 
 /// What is copied.
-pub(super) fn prefix() -> String {
+pub fn prefix() -> String {
     format!("{PREFIX}site")
 }
 

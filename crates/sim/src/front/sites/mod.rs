@@ -14,6 +14,8 @@ mod link;
 mod operator;
 mod pair;
 
+pub(super) use folders::prefix;
+
 use super::large::COLLECTED_WITHIN;
 use crate::{Cluster, Nemesis, Shape, secs};
 
@@ -36,6 +38,8 @@ impl Cluster {
         self.spawn_client(operator::operate);
         Nemesis::default().rampage(self);
         self.set_load(None);
+        // Once half of the nodes have rebooted, a change of rules waits for a dead one. So does a promotion.
+        self.eventually("not forgotten", Self::forget_the_dead);
         self.await_clients();
         self.finish_far_site();
         self.clear_site();

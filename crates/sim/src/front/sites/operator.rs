@@ -85,7 +85,7 @@ impl Operator {
                 if *has_expiries && client.chance(20) {
                     once(client, Request::put(url(&(expiring() + "key"))), client.fresh_body(50)).await;
                 }
-                client.think(ms(2)..gap).await;
+                client.goes_on(ms(2)..gap).await;
             }
         }));
         let read = async {
@@ -93,13 +93,13 @@ impl Operator {
                 let number = client.dice().within(0..names.len());
                 let rows = super::folders::list(&pair.target, &names[number]).await;
                 sightings.borrow_mut().push((number, rows));
-                client.think(ms(50)..secs(1)).await;
+                client.goes_on(ms(50)..secs(1)).await;
             }
         };
         let processes = client.dice().pick(&[0, 1, 1, 2, 3]);
         let run = join_all((0..processes).map(|_| run_processes(pair, &is_ending)));
         let operate = async {
-            client.think(ms(10)..secs(4)).await;
+            client.goes_on(ms(10)..secs(4)).await;
             let floor = pair.catch_up().await.unwrap_or_else(|error| panic!("false divergence: {error}"));
             check_lock(pair, &names).await;
             client.think(ms(10)..secs(8)).await;
@@ -231,7 +231,7 @@ async fn run_processes(pair: &Pair, is_ending: &Cell<bool>) {
             let is_due = is_ending.get() && !matches!(ending, Err(Error::Diverged(_)));
             assert!(is_due, "false divergence: a mirror has ended with {ending:?}");
         }
-        client.think(ms(10)..secs(2)).await;
+        client.goes_on(ms(10)..secs(2)).await;
     }
 }
 
