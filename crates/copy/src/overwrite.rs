@@ -49,7 +49,8 @@ pub(crate) async fn list_losses<T: Transport>(
         };
         while let Some(mut page) = listing.page().await? {
             page.retain(|entry| entry.row.is_some() && entry.position.order().is_none_or(|order| !order.is_marker));
-            let theirs = rows_of(source, page.iter().map(|entry| entry.position.client_key()).collect()).await?;
+            let theirs =
+                rows_of(source, page.iter().map(|entry| entry.position.installed().client_key()).collect()).await?;
             page.into_iter().filter_map(|entry| loss(entry, &theirs, is_upgraded)).for_each(&mut *each);
         }
         let mut delete = |key| each(Loss { key, kind: LossKind::Delete, row: None });
@@ -74,7 +75,7 @@ async fn list_deleted<T: Transport>(
 ) -> Result<()> {
     let mut listing = Listing::since(target, cut, &target.span(), since.unwrap_or(&Point::default()));
     while let Some(page) = listing.page().await? {
-        let deleted = page.into_iter().filter(|entry| entry.row.is_none() && !entry.position.is_in_history());
+        let deleted = page.into_iter().filter(|entry| entry.row.is_none() && !entry.position.is_hidden());
         let theirs = rows_of(source, deleted.map(|entry| entry.position).collect()).await?;
         theirs.into_iter().filter(|(_, rows)| current(rows).is_some()).for_each(|(key, _)| each(key));
     }
@@ -93,7 +94,7 @@ async fn list_missing<T: Transport>(
         let (mut all, mut changed) =
             (Listing::of(source, &cut, [span.clone()]), Listing::since(source, &cut, &span, since));
         while let Some(page) = all.page().await? {
-            let mut keys = BTreeSet::from_iter(page.into_iter().map(|it| it.position).filter(|it| !it.is_in_history()));
+            let mut keys = BTreeSet::from_iter(page.into_iter().map(|it| it.position).filter(|it| !it.is_hidden()));
             let Some(end) = keys.last().map(Key::successor) else { continue };
             changed.until(&end).await?.iter().for_each(|entry| _ = keys.remove(&entry.position));
             let present = Listing::of(target, own, keys.iter().map(Span::only)).until(&Key::END).await?;
@@ -123,7 +124,7 @@ async fn rows_of<T: Transport>(site: &Site<T>, keys: BTreeSet<Key>) -> Result<BT
 }
 
 fn loss(entry: Entry, source: &BTreeMap<Key, Vec<Row>>, is_upgraded: bool) -> Option<Loss> {
-    let (key, own) = (entry.position.client_key(), entry.row?);
+    let (key, own) = (entry.position.installed().client_key(), entry.row?);
     let theirs = source.get(&key).map_or(&[][..], Vec::as_slice);
     let is_replaced = current(theirs).is_some_and(|it| it.modified_unix_ms > own.modified_unix_ms);
     let kind = match entry.position {

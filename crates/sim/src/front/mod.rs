@@ -48,7 +48,14 @@ pub(crate) fn is_front_key(key: &Key) -> bool {
 
 /// Whether a front end's client uses it in batches.
 pub(crate) fn is_batched(key: &Key) -> bool {
-    key.name().strip_prefix(PREFIX).is_some_and(|rest| rest.starts_with("copies/") || rest.starts_with("renamed/"))
+    key.name()
+        .strip_prefix(PREFIX)
+        .is_some_and(|rest| ["copies/", "renamed/", "locked/"].iter().any(|it| rest.starts_with(it)))
+}
+
+/// Whether it goes from one site to the other.
+pub(crate) fn is_mirrored(key: &Key) -> bool {
+    key.name().starts_with(&sites::prefix())
 }
 
 impl Cluster {
