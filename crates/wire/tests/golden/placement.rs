@@ -91,6 +91,7 @@ pub fn status() -> ClusterStatus {
         ranges_uncounted: None,
         repair_holds: Default::default(),
         copies: Default::default(),
+        mirrors: Default::default(),
         health: Health::Degraded,
         complete: true,
         ranges: 1,
