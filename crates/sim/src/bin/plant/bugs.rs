@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 71] = [
+pub const BUGS: [Bug; 72] = [
     Bug {
         name: "excused-voter-confirms-an-old-witness",
         edit: ("crates/node/src/recovery/successors.rs", ".filter(|_| has_stayed)", ".filter(|_| has_stayed || true)"),
@@ -22,6 +22,10 @@ pub const BUGS: [Bug; 71] = [
     Bug {
         name: "prefix-purge-spares-every-other-scan",
         edit: ("crates/storage/src/garbage/pins.rs", "|| holds_suspect(*id))", "&& holds_suspect(*id))"),
+    },
+    Bug {
+        name: "copy-seals-a-round-with-a-part-behind",
+        edit: ("crates/copy/src/rounds.rs", "if !is_intact || !is_whole {", "if !is_intact {"),
     },
     Bug {
         name: "copy-takes-batches",
