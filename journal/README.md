@@ -46,6 +46,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Kept versions](kept-versions.md) | Where a key's history lies, and how it keeps its blobs through a catch-up |
 | [Incremental backups](incremental-backups.md) | Backups that cost what changed, and what they do once a point is gone |
 | [The mirror](mirror.md) | Tickets from the target keep many workers in order, with no clock |
+| [Two sites in the simulator](two-sites-in-the-simulator.md) | Each folder is listed after each write, so a promoted copy needs no model |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
 | [One earlier release](one-earlier-release.md) | Links only from format 4 on; older folders are raised at a full stop |
