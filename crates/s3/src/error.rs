@@ -33,6 +33,16 @@ pub fn needs_format(gate: &Gate, format: Format) -> S3Result {
     Err(custom(StatusCode::CONFLICT, "OldFormat", format!("this needs format {format}; run `oncekv finish-upgrade`")))
 }
 
+/// The element for an error that the library has written without one. Some clients can't read such an error, and hide its code.
+pub fn default_message(error: &str) -> &'static str {
+    match error.contains("<Code>SignatureDoesNotMatch</Code>") {
+        true => {
+            "<Message>the signature is wrong; check the secret, and that the host and port are signed as they are sent</Message>"
+        }
+        false => "<Message>the request was refused, for the reason in its code</Message>",
+    }
+}
+
 pub fn failed(error: Error) -> S3Error {
     let (status, code) = match error {
         Error::Overloaded(limit) => {

@@ -162,7 +162,8 @@ impl S3 {
             if let Some(error) = xml.strip_suffix(b"</Error>") {
                 let (status, answer) = (response.status().as_u16(), String::from_utf8_lossy(error));
                 tracing::debug!(id, %method, status, ?answer, "an S3 request was refused");
-                xml = format!("{answer}<RequestId>{id}</RequestId></Error>").into();
+                let message = if answer.contains("<Message>") { "" } else { error::default_message(&answer) };
+                xml = format!("{answer}{message}<RequestId>{id}</RequestId></Error>").into();
             }
             // The library quotes every ETag, and Amazon all but this one.
             if response.extensions().get::<read::HasBareEtag>().is_some() {

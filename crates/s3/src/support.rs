@@ -30,6 +30,7 @@ const ALWAYS: Allowed = &[
     "x-amz-sdk-checksum-algorithm",
     "x-amz-security-token",
     "x-amz-storage-class=STANDARD",
+    "x-amz-tagging=",
     "x-amz-te",
     "x-amz-user-agent",
 ];
@@ -77,6 +78,8 @@ const RENAMED: Allowed = &[
 ];
 const PART: Allowed = &["uploadId", "partNumber"];
 const LIST: Allowed = &["prefix", "delimiter", "encoding-type"];
+/// MinIO's clients ask for more fields with these, and do without them at Amazon, which ignores both.
+const MORE_FIELDS: Allowed = &["metadata", "withUpdatedAt"];
 const RESPONSE: Allowed = &[
     "response-cache-control",
     "response-content-disposition",
@@ -92,7 +95,8 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "DeleteBucket" | "HeadBucket" => &[],
         "GetBucketVersioning" => &[&["versioning"]],
         "PutBucketVersioning" => &[BODY, PLAIN, &["versioning"]],
-        "GetBucketLifecycleConfiguration" | "DeleteBucketLifecycle" => &[&["lifecycle"]],
+        "GetBucketLifecycleConfiguration" => &[MORE_FIELDS, &["lifecycle"]],
+        "DeleteBucketLifecycle" => &[&["lifecycle"]],
         "PutBucketLifecycleConfiguration" => {
             &[BODY, PLAIN, &["lifecycle", "x-amz-transition-default-minimum-object-size"]]
         }
@@ -101,8 +105,10 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "GetBucketLocation" => &[&["location"]],
         "ListBuckets" => &[&["prefix", "max-buckets", "continuation-token", "bucket-region"]],
         "ListObjects" => &[LIST, &["max-keys", "marker"]],
-        "ListObjectsV2" => &[LIST, &["max-keys", "list-type", "continuation-token", "start-after", "fetch-owner"]],
-        "ListObjectVersions" => &[LIST, &["versions", "max-keys", "key-marker", "version-id-marker"]],
+        "ListObjectsV2" => {
+            &[LIST, MORE_FIELDS, &["max-keys", "list-type", "continuation-token", "start-after", "fetch-owner"]]
+        }
+        "ListObjectVersions" => &[LIST, MORE_FIELDS, &["versions", "max-keys", "key-marker", "version-id-marker"]],
         "GetObject" | "HeadObject" => &[RESPONSE, CONDITIONS, &["partNumber", "versionId"]],
         "GetObjectAttributes" => &[&["attributes", "versionId", "x-amz-object-attributes", "x-amz-max-parts"]],
         "GetObjectTagging" => &[&["tagging", "versionId"]],

@@ -31,7 +31,9 @@ async fn a_listing_takes_only_a_version_4_signature() {
     assert_eq!(old.send_as_it_is().await.outcome(), "400 InvalidRequest");
     assert_eq!(server.get("/docs?AWSAccessKeyId=oncekv&Expires=1&Signature=x").await.outcome(), "400 InvalidRequest");
     let wrong_secret = Credentials { id: "oncekv".into(), ..Credentials::generate() };
-    assert_eq!(list().signed_by(&wrong_secret).send().await.outcome(), "403 SignatureDoesNotMatch");
+    let refusal = list().signed_by(&wrong_secret).send().await;
+    assert_eq!(refusal.outcome(), "403 SignatureDoesNotMatch");
+    assert!(refusal.element("Message").is_some_and(|message| message.contains("secret")));
     assert_eq!(list().signed_by(&Credentials::generate()).send().await.outcome(), "403 InvalidAccessKeyId");
 }
 

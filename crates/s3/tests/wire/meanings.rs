@@ -160,6 +160,28 @@ async fn a_header_that_holds_or_asks_for_nothing_is_taken() {
 }
 
 #[tokio::test]
+async fn an_empty_list_of_tags_is_taken_and_no_other() {
+    let server = Server::open().await;
+    for (tags, outcome) in [("", "200"), ("a=b", "501 NotImplemented")] {
+        let put = server.request("PUT", "/docs/a").body("text");
+        let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a");
+        for write in [put, copy, server.request("POST", "/docs/c?uploads=")] {
+            assert_eq!(write.header("x-amz-tagging", tags).send().await.outcome(), outcome);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_read_that_asks_for_minio_s_further_fields_gets_the_plain_answer() {
+    let server = Server::open().await;
+    server.put("/docs/a", "text").await;
+    for listing in ["/docs?list-type=2&metadata=true", "/docs?metadata=true&versions="] {
+        assert_eq!(server.get(listing).await.element("Key"), Some("a"));
+    }
+    assert_eq!(server.get("/docs?lifecycle=&withUpdatedAt=true").await.outcome(), "404 NoSuchLifecycleConfiguration");
+}
+
+#[tokio::test]
 async fn a_value_from_the_http_api_has_the_one_part_that_its_etag_claims() {
     let server = Server::open().await;
     let value = Value::new("text".into());
