@@ -6,6 +6,7 @@ use oncekv_service::Service;
 use oncekv_types::{Error, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeSet,
     num::NonZeroU32,
     sync::{
         Arc,
@@ -198,13 +199,23 @@ impl Access {
         Ok((info, credentials))
     }
 
-    /// Every key is stored through here. One whose id is there already stays as it is.
+    /// Every key is stored through here. One whose id is there already stays as it is. Expired keys make room, the oldest first.
     pub(crate) async fn add_keys(&self, caller: &Grant, keys: &Records<Record>) -> Result<(), AccessError> {
+        let now_unix_ms = self.now_unix_ms();
         let add = |present: &mut Records<Record>| {
             for (id, record) in keys {
                 present.entry(id.clone()).or_insert_with(|| record.clone());
             }
-            let too_many = AccessError::Invalid("a cluster holds at most 1,000 access keys; revoke some first");
+            let expired = present.iter().filter(|(id, _)| !keys.contains_key(*id)).filter_map(|(id, record)| {
+                Some((record.info.expires_unix_ms.filter(|&unix_ms| unix_ms <= now_unix_ms)?, id.clone()))
+            });
+            for (_, id) in BTreeSet::from_iter(expired).into_iter().take(present.len().saturating_sub(MAX_ACCESS_KEYS))
+            {
+                present.remove(&id);
+            }
+            let too_many = AccessError::Invalid(
+                "a cluster holds at most 1,000 access keys that have not expired; revoke some first",
+            );
             if present.len() <= MAX_ACCESS_KEYS { Ok(()) } else { Err(too_many) }
         };
         self.keys.change(&*caller.guard(&self.service), add).await

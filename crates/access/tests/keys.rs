@@ -1,16 +1,18 @@
 //! Three nodes share one store. Time is paused, so waiting for a refresh costs nothing.
 
 use http::{HeaderMap, HeaderName};
-use oncekv_access::{Access, AccessError, Credentials, Grant, KeySpec, REFRESH_INTERVAL, Role};
+use oncekv_access::{Access, AccessError, Credentials, Grant, KeySpec, MAX_ACCESS_KEYS, REFRESH_INTERVAL, Role};
 use oncekv_service::{Answer, Request, Response, Service};
 use oncekv_sim::Embedded;
 use oncekv_types::{Change, Condition, Epoch, Error, Key, NodeId, Space, Span, Value, Voucher, Write};
 use std::{
+    num::NonZeroU32,
     pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::{Duration, UNIX_EPOCH},
 };
 use tokio::{task::JoinSet, time::sleep};
 
@@ -435,4 +437,29 @@ async fn a_node_that_knows_no_route_gets_the_keys_from_its_peers_while_the_syste
     let late = Access::required(late, cluster.first.clone());
     sleep(REFRESH_INTERVAL * 4).await;
     assert!(late.authenticate(&bearer(&key)).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_table_gives_up_the_keys_that_expired_first_and_no_live_one() {
+    let (first, seconds) = (Credentials::generate(), Arc::new(AtomicU64::new(0)));
+    let clock = seconds.clone();
+    let access = Access::required(Embedded::new(), first.clone())
+        .with_clock(move || UNIX_EPOCH + Duration::from_secs(clock.load(Ordering::Relaxed)));
+    let admin = access.authenticate(&bearer(&first)).await.unwrap();
+    let create = async |life_s| {
+        let spec = KeySpec { expires_in_seconds: NonZeroU32::new(life_s), ..spec(Role::ReadOnly, "") };
+        access.create_key(&admin, spec).await.map(|(info, _)| info.id)
+    };
+    let short_lived = [create(20).await.unwrap(), create(10).await.unwrap(), create(100).await.unwrap()];
+    for _ in short_lived.len()..MAX_ACCESS_KEYS {
+        create(0).await.unwrap();
+    }
+    assert!(matches!(create(0).await, Err(AccessError::Invalid(_))));
+
+    seconds.store(50, Ordering::Relaxed);
+    for (is_made, left) in [(true, [true, false, true]), (true, [false, false, true]), (false, [false, false, true])] {
+        assert_eq!(create(0).await.is_ok(), is_made);
+        let listed = access.list_keys(&admin).await.unwrap();
+        assert_eq!(short_lived.each_ref().map(|id| listed.iter().any(|key| key.id == *id)), left);
+    }
 }
