@@ -20,12 +20,10 @@ TURNS = 5
 CORES_FOR_EACH = 4
 # Whether these show depends on the machine's speed, so they may hold too.
 MARGINAL = {"mixed-crowd-memory"}
-# They run only by name, since CI builds no release but the last.
-NEED_OLD_RELEASES = {"raise-splits-lineages"}
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("names", nargs="*", help="by default, all that need no old release")
-names = parser.parse_args().names or sorted({path.stem for path in HERE.glob("*.py")} - {"run"} - NEED_OLD_RELEASES)
+parser.add_argument("names", nargs="*", help="by default, all")
+names = parser.parse_args().names or sorted({path.stem for path in HERE.glob("*.py")} - {"run"})
 env = os.environ | {"ONCEKV_BIN": str(product())}
 
 

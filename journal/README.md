@@ -49,6 +49,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
 | [One earlier release](one-earlier-release.md) | Links only from format 4 on; older folders are raised at a full stop |
+| [One earlier format](one-earlier-format.md) | Runs only formats 6 and 7, and tests the rest on samples from the real releases |
 
 ## Damage
 

@@ -97,11 +97,6 @@ def product():
     return Path(os.environ.get("ONCEKV_BIN") or "target/release/oncekv").resolve()
 
 
-def released(name):
-    """The binary of a release, which `cargo xtask release NAME` has built."""
-    return Path(f"target/releases/{name}/bin/oncekv").resolve()
-
-
 def descendants():
     """The ids of the processes that this check started, directly or not."""
     children, found = {}, [os.getpid()]

@@ -161,7 +161,7 @@ impl Bench {
         })
     }
 
-    /// From a release before 0.4.0, which is killed under load while it is moving, splitting and catching up. With an
+    /// From a release before 0.6.0, which is killed under load while it is moving, splitting and catching up. With an
     /// even seed, the first start is cut short too, by `kill -9` or, on disks that can, by loss of power.
     pub fn migrate(&self, earlier: &Path) -> Result<()> {
         let interrupts = self.seed.is_multiple_of(2);
@@ -220,10 +220,7 @@ impl Bench {
                 }
             }
             trial.cluster.start_all()?;
-            ensure!(
-                trial.settle()?.formats() == Formats::at(Format::OLDEST),
-                "the folders were not raised to format 4"
-            );
+            ensure!(trial.settle()?.formats() == Formats::at(Format::OLDEST), "the folders were not raised");
             trial.wait(Duration::from_secs(2))?;
             trial.say(trial.command("finish-upgrade")?.trim());
             trial.wait(PAUSE)?;

@@ -5,6 +5,7 @@
 //! `ONCEKV_SAMPLE_WRITER=BINARY` if another build of that format is to write it.
 
 mod backups;
+mod clusters;
 mod fifth;
 pub mod objects;
 mod sixth;
@@ -89,6 +90,7 @@ fn write_sample(cluster: &mut Cluster) {
     fifth::write_purged(cluster);
     sixth::write_purged(cluster);
     sixth::write_across_a_full_stop(cluster);
+    sixth::commit_late(cluster);
     fifth::write(cluster, third::TIMES[0]);
     sixth::write(cluster, third::TIMES[0]);
     third::write(&node, third::TIMES[0]);
@@ -126,21 +128,32 @@ fn name_line(cluster: &Cluster) -> String {
     cluster.read("data/n1.toml").lines().find(|line| line.starts_with("cluster =")).unwrap().into()
 }
 
-pub fn start_on_sample(archive: &[u8]) -> Cluster {
+/// A stopped cluster of these nodes, whose folders are those in the archive.
+fn unpack(arguments: &str, folders: &[&str], archive: &[u8]) -> Cluster {
     let mut cluster = Cluster::unstarted();
-    cluster.try_start(ONE_NODE).unwrap();
+    cluster.try_start(arguments).unwrap();
     cluster.stop();
-    fs::remove_dir_all(cluster.path("data/n1")).unwrap();
+    let (own_name, nodes) =
+        (name_line(&cluster), folders.iter().filter(|it| cluster.path(&format!("data/{it}")).exists()));
+    let nodes = Vec::from_iter(nodes.map(|node| format!("data/{node}")));
+    nodes.iter().for_each(|node| fs::remove_dir_all(cluster.path(node)).unwrap());
     tar::Archive::new(GzDecoder::new(archive)).unpack(cluster.path("data")).unwrap();
     // Another test's witness would prove the sample old. So it is emptied, and kept from all nodes until the tests end.
     // Format 1 gets a new one as it is converted.
-    if let Ok(witness) = oncekv_host::witness_path(&cluster.path("data/n1")) {
+    for witness in folders.iter().flat_map(|folder| oncekv_host::witness_path(&cluster.path(&format!("data/{folder}"))))
+    {
         let witness = fs::File::create(witness).unwrap();
         let _or_another_test_has_it = witness.try_lock();
         std::mem::forget(witness);
     }
+    for config in nodes.iter().map(|node| format!("{node}.toml")) {
+        cluster.write(&config, cluster.read(&config).replace(&own_name, &cluster.read("data/name")));
+    }
     cluster
-        .write("data/n1.toml", cluster.read("data/n1.toml").replace(&name_line(&cluster), &cluster.read("data/name")));
+}
+
+pub fn start_on_sample(archive: &[u8]) -> Cluster {
+    let mut cluster = unpack(ONE_NODE, &["n1"], archive);
     cluster.try_start(ONE_NODE).unwrap();
     until("it serves", || cluster.node(1).get("/v1/scan?prefix=").status == 200);
     cluster

@@ -16,7 +16,7 @@ fn noise(size_bytes: usize) -> Vec<u8> {
 }
 
 /// Whether any file in the folder has the bytes.
-fn holds(folder: &Path, mark: &[u8]) -> bool {
+pub fn holds(folder: &Path, mark: &[u8]) -> bool {
     fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).any(|path| match path.is_dir() {
         true => holds(&path, mark),
         // The node may have just removed it.

@@ -73,7 +73,7 @@ fn send_batch(node: Node, time: &str) -> Value {
 }
 
 /// Puts the bucket's setting if there is a body, and otherwise gets it.
-fn bucket_setting(node: Node, time: &str, setting: &'static str, body: Option<&str>) -> String {
+pub fn bucket_setting(node: Node, time: &str, setting: &'static str, body: Option<&str>) -> String {
     let (s3, name) = (Node { port: node.s3_port() }, format!("versioned-{time}"));
     let endpoint = format!("http://127.0.0.1:{}", s3.port);
     let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, name, "us-east-1").unwrap();

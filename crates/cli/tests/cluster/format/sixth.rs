@@ -1,5 +1,5 @@
 //! What a sample holds from format 6 on: the stamps that a full stop skips, a put whose life counts from another date than its
-//! own, a moved delta, and versions that a purge has put on one base.
+//! own, a moved delta, versions that a purge has put on one base, and a note of late commits.
 //!
 //! What `fifth` writes has rules' numbers and a purged folder too. One node leaves no contacts, so golden bytes pin those.
 
@@ -8,9 +8,16 @@ use crate::{
     harness::{Cluster, until},
     http::kv,
 };
+use rustix::process::{Signal, kill_process};
+use std::{thread, time::Duration};
 
 const EDITED: &str = "sixth/edited";
 const EDITS: [&str; 3] = ["third", "second", "first"];
+const LATE_KEYS: usize = 8;
+
+fn late_key(number: usize) -> String {
+    format!("sixth/overdue/{number}")
+}
 
 pub fn values() -> Vec<(String, Vec<u8>)> {
     let of = |time| {
@@ -18,7 +25,8 @@ pub fn values() -> Vec<(String, Vec<u8>)> {
         [(format!("sixth/dated/{time}"), "text".into()), moved]
     };
     let others = [(EDITED.into(), draft(EDITED, EDITS[0])), ("sixth/resumed".into(), "text".into())];
-    TIMES.into_iter().flat_map(of).chain(others).collect()
+    let late = (0..LATE_KEYS).map(|number| (late_key(number), "last".into()));
+    TIMES.into_iter().flat_map(of).chain(others).chain(late).collect()
 }
 
 /// The versions that are left have lost their base.
@@ -41,6 +49,30 @@ pub fn write_across_a_full_stop(cluster: &mut Cluster) {
     cluster.try_start(ONE_NODE).unwrap();
     until("it serves", || cluster.node(1).get("/v1/scan?prefix=").status == 200);
     cluster.node(1).put("sixth/resumed", "text");
+}
+
+/// The node is paused while overwrites under a rule are in its log.
+pub fn commit_late(cluster: &Cluster) {
+    let node = cluster.node(1);
+    cluster.run("rule set sixth/overdue/ --history").text();
+    let pause = || {
+        kill_process(cluster.pid(1), Signal::STOP).unwrap();
+        thread::sleep(Duration::from_millis(2500));
+        kill_process(cluster.pid(1), Signal::CONT).unwrap();
+    };
+    thread::scope(|scope| {
+        for number in 0..LATE_KEYS {
+            scope.spawn(move || {
+                for round in 0..20 {
+                    node.send("PUT", &kv(&late_key(number)), &[], b"earlier");
+                    if number == 0 && round % 8 == 4 {
+                        pause();
+                    }
+                }
+            });
+        }
+    });
+    (0..LATE_KEYS).for_each(|number| _ = node.put(&late_key(number), "last"));
 }
 
 pub fn write(cluster: &Cluster, time: &str) {
