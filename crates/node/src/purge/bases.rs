@@ -18,7 +18,7 @@ use futures_util::future::join_all;
 use oncekv_replication::Command;
 use oncekv_storage::{Record, Result, View};
 use oncekv_types::{ClusterTime, Item, Key, Span, Step, Version, VersionsLeft, longest_purge};
-use std::{collections::BTreeSet, time::Duration};
+use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 
 /// How many bases one step drops.
 const AT_ONCE: usize = 64;
@@ -131,16 +131,22 @@ pub(super) fn versions(view: &View, key: &Key, current: Option<Record>, has_kept
 
 /// The places of those among one key's versions, the newest first, that are stored with the help of a value which is none of them.
 pub(super) fn with_erased_bases(versions: &[(Key, Item)]) -> Vec<usize> {
-    // A value is known by its blob and the length of its tail. Each is made from a whole one, or from an older one.
+    // A value is known by its blob and the bytes of its tail: a copy may have had other edits of the same length. Each is made
+    // from a whole one, or from an older one.
+    let tails = Vec::from_iter(versions.iter().map(|(_, item)| match item.patches()[..] {
+        [run] => Cow::Borrowed(run),
+        ref runs => Cow::Owned(runs.concat()),
+    }));
     let whole = versions.iter().filter(|(_, item)| !item.keeps_earlier());
-    let (mut sound, mut others) = (BTreeSet::from_iter(whole.map(|(_, item)| (item.blob().version, 0))), Vec::new());
+    let mut sound = BTreeSet::from_iter(whole.map(|(_, item)| (item.blob().version, &[][..])));
+    let mut others = Vec::new();
     for (at, (_, item)) in versions.iter().enumerate().rev() {
         let made_from = match &item.tail {
-            Some(tail) => (item.blob().version, tail.patches.earlier_size_bytes()),
-            None => (item.base_version(), 0),
+            Some(tail) => (item.blob().version, &tails[at][..tail.patches.earlier_size_bytes()]),
+            None => (item.base_version(), &[][..]),
         };
         match sound.contains(&made_from) {
-            true => _ = sound.insert((item.blob().version, item.tail_bytes())),
+            true => _ = sound.insert((item.blob().version, &tails[at])),
             false => others.push(at),
         }
     }

@@ -127,6 +127,24 @@ fn a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_
     });
 }
 
+#[test]
+fn a_purge_erases_what_a_draft_s_edit_removed_though_a_kept_version_has_an_edit_of_that_length() {
+    tell(Shape::default(), |cluster| {
+        cluster.keep_versions(&[("front-plan", Keep::default())]);
+        let text = random_bytes(cluster, 40_000);
+        let first = save(cluster, "front-plan", &text);
+        let copy = Operation::new(key("front-draft"), Action::Copy(Source::new(key("front-plan"))));
+        let mut draft = applied(cluster.call(0, batch(vec![copy]))).version(0);
+        edit(cluster, "front-plan", first, &vec![b'x'; MARK.len()]);
+        for added in [MARK, &vec![b'y'; MARK.len()]] {
+            draft = edit(cluster, "front-draft", draft, added);
+        }
+        applied(cluster.call(0, batch(vec![rename("front-draft", "front-plan")])));
+        assert_eq!(purge_under(cluster, None).rewritten, 1);
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+    });
+}
+
 /// Sixty drafts that would not fit if each were whole. The first, which is their base, has the mark, and has been destroyed.
 fn tell_of_a_long_history(story: impl Fn(&mut Cluster, &[Version])) {
     let mut shape = Shape::tiny();
