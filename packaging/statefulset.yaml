@@ -8,7 +8,7 @@ spec:
   serviceName: oncekv-nodes
   # No founder is ready until all of them run.
   podManagementPolicy: Parallel
-  # A pod is ready before it has caught up, so only `oncekv node can-stop` knows when the next may go.
+  # A pod is ready once it has caught up. But only `oncekv node can-stop` also knows of ranges that lack a replica.
   updateStrategy: {type: OnDelete}
   selector:
     matchLabels: &labels {app: oncekv}

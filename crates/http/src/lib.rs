@@ -306,8 +306,9 @@ impl Api {
     }
 
     async fn readiness(&self) -> Result<Reply, Failure> {
-        if !self.watchers.check(!self.gate.is_draining() && self.node_metrics().await?.ready) {
-            let message = "the node is starting, stopping, or cut off from its peers";
+        let is_fit = |metrics: Box<NodeMetrics>| metrics.ready && !metrics.is_catching_up;
+        if !self.watchers.check(!self.gate.is_draining() && is_fit(self.node_metrics().await?)) {
+            let message = "the node is starting, catching up after its start, stopping, or cut off from its peers";
             return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message));
         }
         Ok(body::text("text/plain", "ready\n"))

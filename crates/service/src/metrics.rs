@@ -13,6 +13,10 @@ pub struct NodeMetrics {
     /// Whether it can reach a leader, and is not stopping.
     #[n(0)]
     pub ready: bool,
+    /// It has yet to get what it missed before this start, and can. Only its own front end is told.
+    #[cbor(skip)]
+    #[serde(skip)]
+    pub is_catching_up: bool,
     /// Lately, entries have come faster than its disk takes them.
     #[n(1)]
     pub backlogged: bool,

@@ -1,6 +1,6 @@
 //! Gathers the node's own figures from their owners.
 
-use super::delays::Stopwatch;
+use super::{delays::Stopwatch, start::Start};
 use crate::{
     cx::Cx,
     recovery::{CatchUp, Fills, ValueRepair},
@@ -23,6 +23,7 @@ pub struct Metrics {
     elections: Shared<Elections>,
     front_ends: Shared<FrontEndMetrics>,
     stopwatch: Shared<Stopwatch>,
+    start: Shared<Start>,
 }
 
 impl Metrics {
@@ -36,6 +37,7 @@ impl Metrics {
             elections: Shared::default(),
             front_ends: Shared::default(),
             stopwatch: Shared::default(),
+            start: Shared::default(),
         }
     }
 
@@ -73,6 +75,7 @@ impl Metrics {
                 |it: &Replica| it.group().is_leader() && revived_rules::has_undone_change(it, env) == Some(true);
             NodeMetrics {
                 ready: reaches_a_leader && !env.peers.own().stopping,
+                is_catching_up: self.start.with(|start| start.is_catching_up(replicas, env, reaches_a_leader)),
                 backlogged: env.peers.own().backlogged,
                 replicas: count(|_| true),
                 replicas_recovering: count(|replica| !replica.standing().takes_entries() || replica.group().has_gap()),

@@ -6,6 +6,7 @@ mod forgotten;
 mod metrics;
 mod report;
 mod retirement;
+mod start;
 
 pub use coordinate::Coordination;
 pub use forgotten::{look_for_forgotten_forever, spread_forget, store_forget};

@@ -77,8 +77,10 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         }
         return Ok(());
     };
-    if matches!(message.body, Body::Heartbeat { .. }) {
+    if let Body::Heartbeat { commit, .. } = message.body {
         replica.note_repairs(&env.store)?;
+        replica.has_caught_up |=
+            replica.standing().takes_entries() && replica.group.position(commit.index) == Some(commit);
     }
     match replica.group.receive(from, message, &env.peers) {
         Received::Done => {}

@@ -68,6 +68,8 @@ pub struct Replica {
     pub(super) changes: Changes,
     pub(super) coming_locks: super::intents::ComingLocks,
     pub(super) full_keys: super::history::FullKeys,
+    /// At some heartbeat since this start, it had all that its leader had committed.
+    pub(super) has_caught_up: bool,
     /// Those that it has seen as the leader.
     pub(super) seen_delays: oncekv_types::CommitDelays,
     pub(super) missed: MissedBytes,
@@ -109,6 +111,12 @@ pub struct Replica {
 }
 
 impl Replica {
+    /// Whether its range counts on its vote, and it has yet to get what was committed before this start.
+    pub fn is_catching_up(&self) -> bool {
+        let node = self.group.node();
+        !self.has_caught_up && !self.group.is_leader() && !self.range().is_learner(node)
+    }
+
     pub(super) fn new(mut group: Group, phase: Phase, merge: Merge, count: Count, shape: Unique, now: Moment) -> Self {
         group.set_whole(phase == Phase::Live);
         Self {
@@ -116,6 +124,7 @@ impl Replica {
             changes: Changes::default(),
             coming_locks: Default::default(),
             full_keys: Default::default(),
+            has_caught_up: false,
             seen_delays: Default::default(),
             missed: MissedBytes::default(),
             decoded: Decoded::default(),

@@ -409,3 +409,27 @@ fn after_a_clean_stop_of_all_nodes_in_turn_none_compares_every_key() {
         });
     }
 }
+
+#[test]
+fn a_node_that_returns_counts_as_catching_up_until_it_has_what_it_missed_and_never_again() {
+    tell(Shape::default(), |cluster| {
+        let [leader, _, away] = members(cluster, "draft");
+        let miss_a_put = |cluster: &mut Cluster| {
+            cluster.script.censor = Some(Box::new(move |_, to, message| {
+                to == away && matches!(message, Message::Group(GroupMessage { body: Body::Append { .. }, .. }))
+            }));
+            cluster.put(leader, "draft", 1000).unwrap();
+        };
+        let seems_ready = |cluster: &Cluster| cluster.metrics(away).ready && !cluster.metrics(away).is_catching_up;
+        cluster.kill(away);
+        miss_a_put(cluster);
+        cluster.start(away);
+        cluster.sleep(secs(1));
+        assert!(!cluster.run_until(secs(10), seems_ready) && cluster.metrics(away).ready);
+        cluster.script.censor = None;
+        assert!(cluster.run_until(secs(10), seems_ready));
+        miss_a_put(cluster);
+        assert!(!cluster.run_until(secs(5), |cluster| !seems_ready(cluster)));
+        cluster.script.censor = None;
+    });
+}

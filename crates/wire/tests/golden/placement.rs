@@ -23,6 +23,7 @@ pub fn metrics() -> NodeMetrics {
         unreadable_values: None,
         ranges_with_lost_outcomes: None,
         ready: true,
+        is_catching_up: false,
         backlogged: false,
         replicas: 1,
         replicas_recovering: 2,
