@@ -43,6 +43,9 @@ use tokio_util::sync::CancellationToken;
 pub(crate) const WARM_CONNECTIONS: usize = 512;
 /// And for this long.
 const WARM_FOR: Duration = Duration::from_millis(500);
+/// Between requests. A proxy must be the one to close, or its next request may meet our close, and fail. Envoy waits longest, for an hour.
+/// A connection that rests has no buffers, and gives up its seat to a new one.
+const KEEP_ALIVE: Duration = Duration::from_mins(65);
 
 /// Why hyper's turn with a connection ended.
 enum Turn {
@@ -123,11 +126,12 @@ impl Gate {
         let (mut socket, mut last_call) = (Socket::new(stream, link, &self.spool), pin!(last_call(&draining)));
         let (alarm, echoes) = (Alarm::default(), Echoes::new());
         let may_wait = || !self.seats.has_busy_seat();
+        let mut patience = self.limits.idle;
         loop {
             tokio::select! {
                 biased;
                 has_more = socket.has_more(may_wait) => if !has_more { return Ending::Closed },
-                () = alarm.until(link.begin_idle() + self.limits.idle) => return Ending::Closed,
+                () = alarm.until(link.begin_idle() + patience) => return Ending::Closed,
                 () = &mut last_call => return Ending::Closed,
             }
             link.end_idle();
@@ -177,7 +181,7 @@ impl Gate {
                     return Ending::Closed;
                 }
                 Turn::Ended(Ok(())) | Turn::Silent => return Ending::Closed,
-                Turn::Resting => {}
+                Turn::Resting => patience = self.limits.idle.max(KEEP_ALIVE),
             }
             link.set_has_buffers(false);
             let parts = connection.into_parts();

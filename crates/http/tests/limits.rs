@@ -435,6 +435,17 @@ async fn a_head_just_over_its_limit_is_refused() {
 }
 
 #[tokio::test]
+async fn a_connection_that_has_been_answered_outlasts_the_limit_on_silence() {
+    let server = Server::start(Limits { idle: Duration::from_millis(300), ..Limits::default() }).await;
+    let mut kept = TcpStream::connect(server.address).await.unwrap();
+    kept.write_all(b"GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+    sleep(Duration::from_millis(2500)).await;
+    // The limit holds again once the next request has begun.
+    kept.write_all(b"GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\nGET /hea").await.unwrap();
+    assert_eq!(answer(kept).await.matches("200 OK").count(), 2);
+}
+
+#[tokio::test]
 async fn an_idle_connection_gives_way() {
     let server = Server::start(Limits { connections: 1, ..Limits::default() }).await;
     for sent in ["", "GET /hea", "GET /healthz HTTP/1.1\r\n\r\n"] {

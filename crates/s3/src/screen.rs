@@ -46,8 +46,10 @@ pub fn parameter<'a>(uri: &'a Uri, wanted: &str) -> Option<Cow<'a, str>> {
     parameters(uri).find(|(name, _)| name == wanted).map(|(_, value)| value)
 }
 
+/// Whether it is one of S3's own. CloudFront adds its `x-amz-cf-` headers after a request was signed, and they mean nothing here.
 pub fn is_amazon(name: &str) -> bool {
-    name.get(..6).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"))
+    let begins_with = |start: &str| name.get(..start.len()).is_some_and(|own| own.eq_ignore_ascii_case(start));
+    begins_with("x-amz-") && !begins_with("x-amz-cf-")
 }
 
 /// Whether a query parameter is part of a signature, or stands for a header.

@@ -115,3 +115,14 @@ async fn a_key_stays_within_its_role_and_prefix() {
     assert_eq!(request("GET", "/").send().await.element("Name"), Some("docs"));
     assert_eq!(request("GET", "/docs?marker=a&prefix=ann%2F").send().await.element("Key"), Some("ann/a"));
 }
+
+#[tokio::test]
+async fn the_headers_that_a_content_network_adds_need_no_signature_and_are_not_stored() {
+    let server = Server::open().await;
+    let put = server.request("PUT", "/docs/a").body("text");
+    for put in [put.clone().sign().0, put.presign(60)] {
+        assert_eq!(put.unsigned_header("x-amz-cf-id", "abc==").send_as_it_is().await.outcome(), "200");
+    }
+    let answer = server.get("/docs/a").await;
+    assert_eq!((&*answer.body, answer.header("x-amz-cf-id")), ("text", None));
+}
