@@ -149,16 +149,22 @@ impl Loaded {
         let own = CertifiedKey::from_der(read_pem("tls.cert", &config.tls.cert, certificates)?, key, &ring());
         let own = Arc::new(own.context("tls.cert and tls.key can't be used together")?);
         let terms = own.cert.iter().map(term_unix_s).collect::<Result<Vec<_>>>().context("tls.cert")?;
-        let (start_unix_s, mut ends) = (terms[0].start, Vec::from_iter(terms.iter().map(|term| term.end)));
+        // Clients need the certificate and its issuer's. They may trust the next, and so pass over an expired signature on that.
+        let mut end_unix_s = terms.iter().take(2).map(|term| term.end).min().expect("there is a certificate");
         let (mut authorities, mut peers) = (Vec::new(), None);
         if config.wants_peer_tls() {
             authorities = read_pem("tls.ca", &config.tls.ca, certificates)?;
-            peers = Some(PeerTls::new(&own, roots(&authorities)?)?);
+            let roots = roots(&authorities)?;
+            peers = Some(PeerTls::new(&own, roots.clone())?);
+            // Peers need just the certificates that lead to their authorities. So it ends with the last end at which it still passes.
+            let verifier = WebPkiClientVerifier::builder_with_provider(roots, ring()).build()?;
+            let passes = |&end: &i64| verifier.verify_client_cert(&own.cert[0], &own.cert[1..], unix_time(end)).is_ok();
+            end_unix_s = terms.iter().map(|term| term.end).filter(passes).max().unwrap_or(end_unix_s);
             // While one authority takes over from another, both are listed.
-            ends.extend(authorities.iter().flat_map(term_unix_s).map(|term| term.end).max());
+            let last_authority = authorities.iter().flat_map(term_unix_s).map(|term| term.end).max();
+            end_unix_s = end_unix_s.min(last_authority.unwrap_or(i64::MAX));
         }
-        let end_unix_s = ends.into_iter().min().expect("there is a certificate");
-        Ok(Self { own, authorities, peers, start_unix_s, end_unix_s })
+        Ok(Self { own, authorities, peers, start_unix_s: terms[0].start, end_unix_s })
     }
 
     fn seconds_left(&self) -> i64 {
@@ -180,8 +186,8 @@ impl Loaded {
         if self.peers.is_none() {
             return Ok([Ok(()), Ok(())]);
         }
-        let now_s = (UnixTime::now().as_secs() as i64).max(self.start_unix_s).min(self.end_unix_s).max(0);
-        let (roots, now) = (roots(&self.authorities)?, UnixTime::since_unix_epoch(Duration::from_secs(now_s as u64)));
+        let now_s = (UnixTime::now().as_secs() as i64).max(self.start_unix_s).min(self.end_unix_s);
+        let (roots, now) = (roots(&self.authorities)?, unix_time(now_s));
         let (own, chain) = self.own.cert.split_first().expect("there is a certificate");
         let name = config.peer_address().host().to_owned().try_into()?;
         let as_server = WebPkiServerVerifier::builder_with_provider(roots.clone(), ring()).build()?;
@@ -219,6 +225,10 @@ fn roots(authorities: &[CertificateDer<'static>]) -> Result<Arc<RootCertStore>> 
         roots.add(certificate.clone()).context("tls.ca holds a certificate that can't be used")?;
     }
     Ok(roots.into())
+}
+
+fn unix_time(unix_s: i64) -> UnixTime {
+    UnixTime::since_unix_epoch(Duration::from_secs(unix_s.max(0) as u64))
 }
 
 fn term_unix_s(certificate: &CertificateDer) -> Result<Range<i64>> {

@@ -142,3 +142,47 @@ async fn a_single_node_needs_no_certificate_for_its_peer_address() {
     save(&hosts[0]).await;
     stop_all(&hosts).await;
 }
+
+/// Appends the authority's certificate as another authority has signed it, for a term that ended yesterday.
+fn add_expired_cross_signature(config: &Config, authority: &Path, signer: &Path) {
+    let read = |folder: &Path, name| fs::read_to_string(folder.join(name)).unwrap();
+    let key = |folder: &Path| rcgen::KeyPair::from_pem(&read(folder, "ca.key")).unwrap();
+    let own = x509_parser::pem::parse_x509_pem(read(authority, "ca.crt").as_bytes()).unwrap().1;
+    let own = own.parse_x509().unwrap();
+    let mut params = rcgen::CertificateParams::default();
+    let name = own.subject().iter_common_name().next().unwrap().as_str().unwrap();
+    params.distinguished_name.push(rcgen::DnType::CommonName, name);
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    params.not_after = (std::time::SystemTime::now() - Duration::from_secs(86_400)).into();
+    let issuer = rcgen::Issuer::from_ca_cert_pem(&read(signer, "ca.crt"), key(signer)).unwrap();
+    let path = config.tls.cert.as_ref().unwrap();
+    fs::write(path, fs::read_to_string(path).unwrap() + &params.signed_by(&key(authority), &issuer).unwrap().pem())
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_certificate_in_a_chain_that_peers_do_not_need_ends_nothing_and_blocks_no_renewal() {
+    let mut plan = Plan::new(3);
+    let mut nodes = plan.nodes.clone();
+    nodes.iter_mut().for_each(|config| plan.secure(config, "ours"));
+    plan.secure(&mut plan.joiner("n4"), "former");
+    plan.nodes = nodes;
+    let [ours, former] = ["ours", "former"].map(|name| plan.root.path().join(name));
+    let issue = |days_left| {
+        reissue(&plan.nodes[0], &ours, days_left);
+        add_expired_cross_signature(&plan.nodes[0], &ours, &former);
+    };
+    issue(50);
+    let hosts = futures_util::future::try_join_all(plan.nodes.iter().map(start)).await.unwrap();
+    let days_left = || hosts[0].certificates().unwrap().seconds_left().div_euclid(86_400);
+    healthy(&hosts[0], 3).await;
+    assert_eq!(days_left(), 50);
+    issue(200);
+    let renewal = async {
+        while days_left() != 200 {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), renewal).await.expect("it has kept the old one");
+    stop_all(&hosts).await;
+}
