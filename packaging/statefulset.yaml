@@ -49,9 +49,10 @@ spec:
                 zone = "$(ZONE)"
                 dir = "/data/node"
                 founders = ["oncekv-0.$(DOMAIN):9400", "oncekv-1.$(DOMAIN):9400", "oncekv-2.$(DOMAIN):9400"]
-                http.listen = "0.0.0.0:7400"
-                s3.listen = "0.0.0.0:8400"
-                peer = { listen = "0.0.0.0:9400", advertise = "$(POD).$(DOMAIN):9400" }
+                # These take IPv4 too.
+                http.listen = "[::]:7400"
+                s3.listen = "[::]:8400"
+                peer = { listen = "[::]:9400", advertise = "$(POD).$(DOMAIN):9400" }
                 tls = { ca = "/secrets/ca.crt", cert = "/secrets/node.crt", key = "/secrets/node.key" }
                 auth.admin_key = "/secrets/admin.key"
           volumeMounts: &mounts

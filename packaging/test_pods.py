@@ -14,6 +14,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import kubernetes_validate
+import pytest
 import yaml
 
 BINARY = os.environ.get("ONCEKV", Path(__file__).parents[1] / "target/debug/oncekv")
@@ -22,6 +23,8 @@ POD = OBJECTS[0]["spec"]["template"]["spec"]
 USER = POD["securityContext"]["runAsUser"]
 DOMAIN = f"{OBJECTS[0]['spec']['serviceName']}.docs.svc"
 PODS = range(4)
+# How each address begins, and what follows it for `ip address add`.
+NETWORKS = {"ipv4": ("10.0.0.", "/24"), "ipv6": ("fd00::", "/64 nodad")}
 
 
 def test_the_manifest_fits_the_schema():
@@ -29,28 +32,29 @@ def test_the_manifest_fits_the_schema():
         kubernetes_validate.validate(it, "1.33", strict=True)
 
 
-def test_pods_found_one_cluster_grow_and_restart(tmp_path):
+@pytest.mark.parametrize("network", NETWORKS)
+def test_pods_found_one_cluster_grow_and_restart(tmp_path, network):
     apart = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
-    subprocess.run([*apart, sys.executable, __file__], cwd=tmp_path, check=True)
+    subprocess.run([*apart, sys.executable, __file__, network], cwd=tmp_path, check=True)
 
 
 def shell(script):
     subprocess.run(["sh", "-ec", script], check=True)
 
 
-def lay_out():
+def lay_out(start, mask):
     shutil.copy(BINARY, "oncekv")
-    Path("hosts").write_text("".join(f"10.0.0.{pod + 2} oncekv-{pod}.{DOMAIN}\n" for pod in PODS))
+    Path("hosts").write_text("".join(f"{start}{pod + 2} oncekv-{pod}.{DOMAIN}\n" for pod in PODS))
     shell(f"""
         ./oncekv secrets secrets 'oncekv.docs.svc,*.{DOMAIN}'; chown -R {USER} secrets
         mount --bind hosts /etc/hosts; mount -t tmpfs none /run
-        ip link add bridge type bridge; ip address add 10.0.0.1/24 dev bridge; ip link set bridge up
+        ip link add bridge type bridge; ip address add {start}1{mask} dev bridge; ip link set bridge up
     """)
     for pod in PODS:
         shell(f"""
             ip netns add pod{pod}; ip link add to{pod} type veth peer name eth0 netns pod{pod}
             ip link set to{pod} master bridge up
-            ip -n pod{pod} address add 10.0.0.{pod + 2}/24 dev eth0
+            ip -n pod{pod} address add {start}{pod + 2}{mask} dev eth0
             ip -n pod{pod} link set eth0 up; ip -n pod{pod} link set lo up
             mkdir root{pod} memory{pod}; mount -t tmpfs none memory{pod}; install -d -g {USER} -m 2775 data{pod}
         """)
@@ -101,7 +105,7 @@ def until(holds):
 
 
 def main():
-    lay_out()
+    lay_out(*NETWORKS[sys.argv[1]])
     soon, past = (datetime.now(UTC) + timedelta(hours=hours) for hours in (1, -1))
     pods = [start(pod, soon) for pod in range(3)]
     until(lambda: "HEALTHY" in command(0, "status"))
