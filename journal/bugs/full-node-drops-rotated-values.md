@@ -18,5 +18,7 @@ by a fetch. In each case the node lacks the value for a time, as it lacks any th
 In one run of the check's script with the fix, 205 values were under no key and 65 old names were absent. `recover` named a key of each of the 205. That was not traced. Probably their new keys got rows
 but no values in the comparison, and the next copy then replaced their holders. Handing a blob on to a row that is there would close that, but a small value would then enlarge a short index. It was not tried.
 
+[A later fix](full-node-drops-renamed-values.md) has replaced this one, and covers those cases within a range.
+
 **Tests.** `a_follower_with_no_room_for_missed_rotations_keeps_their_keys_and_values` fails without the fix, for an old name that is absent. There the values survive under their copies' names.
 `a_follower_with_no_room_for_missed_rotations_catches_up_once_keys_are_deleted` passes either way: it shows that the wait ends.

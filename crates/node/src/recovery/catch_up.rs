@@ -57,8 +57,8 @@ struct Copy {
     is_partial: Shared<bool>,
     /// `None` unless the range has kept versions.
     put_off: Option<Shared<PutOff>>,
-    /// Keys with blobs that there was no room to [hand on](moved). A new item would free those, so it waits for a later copy.
-    still_holding: BTreeSet<Key>,
+    /// Keys between which there was no room to [hand blobs on](moved). They stay as they are until a later copy.
+    waiting: BTreeSet<Key>,
 }
 
 /// A version's blobs may be here under the key that it had before it was kept or brought back, and may be one of only two
@@ -114,7 +114,7 @@ impl CatchUp {
         let since = since.filter(|_| changes_only.is_some());
         self.learn_routes(leader, self.cx.with(|replicas, _| split::passed_over(replicas, shape, &state))?).await?;
         let snapshot = moved::Source { leader, id: source, state: &state, since };
-        let (shape, still_holding) = moved::hand_on(&self.cx, &self.repair, shape, snapshot).await?;
+        let (shape, waiting) = moved::hand_on(&self.cx, &self.repair, shape, snapshot).await?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let shape = self.cx.with(|replicas, env| {
             split::commit_before_copy(replicas, env, &state);
@@ -125,8 +125,7 @@ impl CatchUp {
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
         let is_keys_only = state.range.is_stand_in(self.cx.env(|env| env.id));
         let put_off = state.stamps.has_kept.then(Shared::default);
-        let copy =
-            Copy { target, leader, source, span, is_keys_only, is_partial: Shared::default(), put_off, still_holding };
+        let copy = Copy { target, leader, source, span, is_keys_only, is_partial: Shared::default(), put_off, waiting };
         let count = match &changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,
             None => self.copy_items(&copy, &copy.span).await?,
@@ -214,7 +213,7 @@ impl CatchUp {
 
     /// Takes the leader's items, and fetches the values that they need. The listing goes on from `next`.
     async fn adopt(&self, copy: &Copy, mut differences: Vec<Difference>, next: Option<&Key>) -> Served<()> {
-        if differences.extract_if(.., |(key, item)| item.is_some() && copy.still_holding.contains(key)).count() > 0 {
+        if differences.extract_if(.., |(key, _)| copy.waiting.contains(key)).count() > 0 {
             copy.is_partial.with(|is_partial| *is_partial = true);
         }
         let items = differences.iter().flat_map(|(_, item)| item);

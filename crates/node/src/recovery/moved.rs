@@ -6,6 +6,9 @@
 //! It goes a few rows at a time, as the index has room. A split may have parted the two keys, so the replica keeps its old
 //! span until all have been handed on.
 //!
+//! Invariant: a copy frees no value's last blob here until the index holds the row that takes it over. If there is no room for
+//! that row, both keys stay as they are, and wait for a later copy. The other replicas may be lost meanwhile.
+//!
 //! Invariant: a copy compares every key, unless each key that was written here is among the changes that it lists. Beyond
 //! its snapshot, a leader lists whatever its node has, of any age.
 
@@ -22,18 +25,31 @@ use crate::{
     },
     task::{Fail, Served},
 };
-use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_storage::View;
-use oncekv_types::{AsOf, Descriptor, Item, Key, NodeId, Span, Stamp, Unique, Version};
+use oncekv_types::{AsOf, Blob, Descriptor, Item, Key, NodeId, Span, Stamp, Unique, Version};
 use oncekv_wire::{Basis, Op, RangeState, Reply};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 
 const KEYS_PER_STEP: usize = 4096;
-const QUESTIONS_AT_ONCE: usize = 16;
 
-/// A key that has each blob here intact.
-type Holders = FxHashMap<Version, Key>;
+/// A key that has each blob here intact. Of several it is the one that has had it longest, and so no copy that came later.
+#[derive(Default)]
+struct Holders(FxHashMap<Version, (Stamp, Key)>);
+
+impl Holders {
+    fn add(&mut self, key: &Key, stamp: Stamp, blobs: Vec<Blob>) {
+        for blob in blobs {
+            if self.0.get(&blob.version).is_none_or(|(other, _)| stamp < *other) {
+                self.0.insert(blob.version, (stamp, key.clone()));
+            }
+        }
+    }
+
+    fn get(&self, blob: &Version) -> Option<&Key> {
+        self.0.get(blob).map(|(_, key)| key)
+    }
+}
 
 /// A leader's snapshot, before a replica copies it.
 pub(super) struct Source<'a> {
@@ -53,14 +69,12 @@ struct Handover<'a> {
     /// Their keys hold blobs that others may yet take.
     put_off: BTreeMap<Key, Moved>,
     has_begun: bool,
-    /// From then on each new row takes the place of its holder's, if that key is gone.
-    has_lacked_room: bool,
-    /// The holders of blobs whose new keys got no row.
-    still_holding: BTreeSet<Key>,
+    /// The keys for whose rows there has been no room, and the holders of their blobs. Once there is one, nothing more is written.
+    waiting: BTreeSet<Key>,
 }
 
-/// Returns the replica's shape, and the keys that still hold blobs for others. If there was anything to hand on, the
-/// replica is no longer whole.
+/// Returns the replica's shape, and the keys that this copy must leave as they are. If it has handed anything on, the replica is
+/// no longer whole.
 pub(super) async fn hand_on(
     cx: &Cx,
     repair: &ValueRepair,
@@ -83,13 +97,12 @@ pub(super) async fn hand_on(
     }
     let span = Span { end: own_end.max(range.span.end.clone()), ..range.span.clone() };
     let target = Target { range: range.id, shape, as_of: AsOf { generation: range.generation, index: applied.index } };
-    let (holders, put_off, has_begun, has_lacked_room, still_holding) = Default::default();
-    let mut handover =
-        Handover { cx, repair, source, target, holders, put_off, has_begun, has_lacked_room, still_holding };
+    let (holders, put_off, has_begun, waiting) = Default::default();
+    let mut handover = Handover { cx, repair, source, target, holders, put_off, has_begun, waiting };
     handover.find_holders(&span).await?;
     handover.go_through(span, after).await?;
     handover.finish().await?;
-    Ok((handover.target.shape, handover.still_holding))
+    Ok((handover.target.shape, handover.waiting))
 }
 
 impl Handover<'_> {
@@ -117,8 +130,9 @@ impl Handover<'_> {
             (changes, from) = self.changes(from).await?;
             self.cx.warm(changes.iter().map(|(key, _)| key)).await?;
             for (key, _) in changes {
-                let own = self.cx.env(|env| env.store.view().item(&key))?;
-                self.holders.extend(own.iter().flat_map(|own| own.intact_blobs()).map(|it| (it.version, key.clone())));
+                if let Some(own) = self.cx.env(|env| env.store.view().item(&key))? {
+                    self.holders.add(&key, own.item.stamp(), own.intact_blobs());
+                }
             }
         }
         add_holders(self.cx, span.from(&from), &mut self.holders).await
@@ -126,7 +140,7 @@ impl Handover<'_> {
 
     async fn go_through(&mut self, mut rest: Span, after: Option<Stamp>) -> Served<()> {
         let (source, own_end) = (self.source.id, &self.source.state.range.span.end);
-        while !self.holders.is_empty() && !rest.is_empty() {
+        while !self.holders.0.is_empty() && !rest.is_empty() {
             if self.lists_changes_at(&rest.start) {
                 let changes;
                 (changes, rest.start) = self.changes(rest.start).await?;
@@ -222,50 +236,20 @@ impl Handover<'_> {
         let holders = Vec::from_iter(step.iter().flat_map(|moved| &moved.blobs).map(|(holder, _)| holder.clone()));
         let look_up = move |view: &View| view.look_up(holders).map(drop);
         self.cx.read_index(&self.cx.env(|env| env.store.view().clone()), look_up).await?;
-        self.has_lacked_room |= !await_room(self.cx, 2 * step.len()).await;
-        let strays = self.has_lacked_room || step.iter().any(|moved| self.is_beyond_snapshot(moved));
-        if strays && self.source.since.is_some() {
+        // A later step may replace the holder of a blob that an earlier one has not taken.
+        if !self.waiting.is_empty() || !await_room(self.cx, 2 * step.len()).await {
+            for Moved { key, blobs, .. } in step {
+                self.waiting.extend(blobs.into_iter().map(|(holder, _)| holder).chain([key]));
+            }
+            return Ok(());
+        }
+        if self.source.since.is_some() && step.iter().any(|moved| self.is_beyond_snapshot(moved)) {
             return self.begin(None).and(Err(Fail::Lost));
         }
         if !std::mem::replace(&mut self.has_begun, true) {
             self.begin(self.source.since)?;
         }
-        if !self.has_lacked_room {
-            return self.cx.with(|replicas, env| self.target.hand_on(replicas, env, step));
-        }
-        let gone = self.gone_holders(&step).await?;
-        let takers = Vec::from_iter(step.iter().map(|moved| (moved.key.clone(), moved.blobs.clone())));
-        self.cx.with(|replicas, env| self.target.hand_over(replicas, env, step, &gone))?;
-        for (key, blobs) in takers {
-            if self.cx.env(|env| env.store.view().item(&key))?.is_none() {
-                self.still_holding.extend(blobs.into_iter().map(|(holder, _)| holder));
-            }
-        }
-        Ok(())
-    }
-
-    /// Those that the snapshot lacks. Any other has only been copied, or put again, or its value is now a kept version. If its
-    /// row went, there might be no room to bring it back, and `recover` would not know that the key had existed.
-    async fn gone_holders(&self, step: &[Moved]) -> Served<BTreeSet<Key>> {
-        let Source { leader, id: source, state, .. } = self.source;
-        let holders = BTreeMap::from_iter(step.iter().map(|moved| moved.blobs[0].clone()));
-        let if_gone = |(holder, version): (Key, Version)| async move {
-            let end = match state.stamps.has_kept && !holder.is_hidden() {
-                true => holder.history().end.min(state.range.span.end.clone()),
-                false => holder.successor(),
-            };
-            let op = Op::ListItems { source, from: holder.clone(), end: Some(end), after: None };
-            let Reply::Items { items, next, .. } = self.repair.ask(leader, op, 0).await? else {
-                return Err(Fail::Lost);
-            };
-            let remains = |(key, item): &(Key, Item)| {
-                *key == holder || key.client_key() == holder && item.blobs().any(|blob| blob.version == version)
-            };
-            Ok((next.is_none() && !items.iter().any(remains)).then_some(holder))
-        };
-        let answers = stream::iter(holders.into_iter().filter(|(it, _)| state.range.span.contains(it)).map(if_gone));
-        let gone: Vec<_> = answers.buffered(QUESTIONS_AT_ONCE).try_collect().await?;
-        Ok(gone.into_iter().flatten().collect())
+        self.cx.with(|replicas, env| self.target.hand_on(replicas, env, step))
     }
 
     /// Has the replica own the keys of both its own span and the snapshot's.
@@ -305,12 +289,13 @@ async fn add_holders(cx: &Cx, mut span: Span, holders: &mut Holders) -> Served<(
     while !span.is_empty() {
         let (view, rest) = (cx.env(|env| env.store.view().clone()), span.clone());
         let step = move |view: &View| {
-            page(view.items(&rest).map(|row| row.map(|(key, it)| (key, it.intact_blobs()))), KEYS_PER_STEP)
+            page(
+                view.items(&rest).map(|row| row.map(|(key, it)| (key, (it.item.stamp(), it.intact_blobs())))),
+                KEYS_PER_STEP,
+            )
         };
         let (rows, next) = cx.read_index(&view, step).await?;
-        holders.extend(
-            rows.into_iter().flat_map(|(key, blobs)| blobs.into_iter().map(move |blob| (blob.version, key.clone()))),
-        );
+        rows.into_iter().for_each(|(key, (stamp, blobs))| holders.add(&key, stamp, blobs));
         span.start = next.unwrap_or(span.end.clone());
     }
     Ok(())

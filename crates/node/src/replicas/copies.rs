@@ -8,13 +8,10 @@ use super::{
 };
 use crate::{env::Env, task::Served};
 use bytes::Bytes;
-use oncekv_storage::{Located, Place, Record, Store};
+use oncekv_storage::{Located, Place, Store};
 use oncekv_types::{AsOf, Item, Key, RangeId, Span, Unique};
 use oncekv_wire::RowKind;
-use std::collections::{BTreeMap, BTreeSet};
-
-/// A move gives an item the name of its blob, and often a somewhat longer key.
-const MOVE_GROWS_BYTES: usize = 64;
+use std::collections::BTreeMap;
 
 /// What a key should become: the leader's item, or nothing.
 pub type Difference = (Key, Option<Item>);
@@ -40,27 +37,6 @@ impl Target {
         let replica = replicas.in_shape(self.range, self.shape)?;
         assert_eq!(replica.phase(), Phase::Copying, "only a copy may change the keys of {replica:?}");
         Ok(&replica.range().span)
-    }
-
-    /// For an index with no room to grow. It hands on only where the holder's row can go instead: the leader's
-    /// snapshot has that key `gone`, or it gets another of these items.
-    pub fn hand_over(&self, replicas: &Replicas, env: &mut Env, moved: Vec<Moved>, gone: &BTreeSet<Key>) -> Served<()> {
-        let (span, targets) = (self.span(replicas)?, BTreeSet::from_iter(moved.iter().map(|it| it.key.clone())));
-        let (mut holders, mut fitting) = (BTreeSet::new(), Vec::new());
-        for moved in moved {
-            let (holder, new_bytes) = (&moved.blobs[0].0, minicbor::len((&moved.key, &moved.item)));
-            let replaces = |old: Record| {
-                old.intact_blobs().into_iter().all(|blob| moved.item.blobs().any(|kept| kept == blob))
-                    && new_bytes <= minicbor::len((holder, &old.item)) + MOVE_GROWS_BYTES
-            };
-            let are_own = span.contains(holder) && span.contains(&moved.key);
-            let may_go = are_own && (gone.contains(holder) || targets.contains(holder));
-            if may_go && env.store.view().item(holder)?.is_some_and(replaces) && holders.insert(holder.clone()) {
-                fitting.push(moved);
-            }
-        }
-        self.hand_on(replicas, env, fitting)?;
-        self.adopt_items(replicas, env, holders.difference(&targets).map(|key| (key.clone(), None)).collect()).map(drop)
     }
 
     /// Gives each key its item, with the blobs that other keys have for it.

@@ -9,10 +9,10 @@ use crate::{
 use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, secs};
 use oncekv_types::{
-    Action, BucketRules, Change, Condition, DeleteSpan, Error, Expire, History, Keep, Operation, Outcome, PrefixRules,
-    Rule, Source, Span, Versioning, Write,
+    Action, BucketRules, Change, Condition, DeleteSpan, Error, Expire, History, Keep, Key, Operation, Outcome, Patch,
+    PrefixRules, Rule, Source, Span, Versioning, Write,
 };
-use oncekv_wire::{Body, GroupMessage, Message};
+use oncekv_wire::{Body, GroupMessage, Message, Op};
 
 const ROWS: usize = 240;
 
@@ -230,6 +230,72 @@ fn a_follower_with_no_room_for_missed_moves_keeps_the_versions_that_they_have_ke
     for number in 0..ROWS / 10 {
         let is_found = |folder| matches!(cluster.get(2, &name(folder, number)), Ok(Response::Found { .. }));
         assert!(["a", "b"].into_iter().any(is_found), "a moved value has neither name");
+    }
+}
+
+/// Gives each of the first long rows the name that `new_name` makes of its number.
+fn rename_long_rows(cluster: &mut Cluster, new_name: fn(usize) -> String) {
+    for first in (0..ROWS / 4).step_by(4) {
+        let rename =
+            |number| Operation::new(key(&new_name(number)), Action::Move(Source::new(key(&name("a", number)))));
+        applied(cluster.call(0, batch((first..first + 4).map(rename).collect())));
+    }
+}
+
+#[track_caller]
+fn assert_each_has_a_name_after_a_recovery(cluster: &mut Cluster, new_name: fn(usize) -> String) {
+    recover_on_the_small_node(cluster);
+    let mut has_value =
+        |name: String| matches!(cluster.get(2, &name), Ok(Response::Found { item, .. }) if item.stored_bytes() >= 5000);
+    let lost = (0..ROWS / 4).filter(|&number| !has_value(name("a", number)) && !has_value(new_name(number)));
+    assert_eq!(Vec::from_iter(lost), [0; 0], "these have neither name");
+}
+
+#[test]
+fn a_follower_with_no_room_for_missed_renames_to_longer_names_keeps_each_value_under_a_name() {
+    let longer = |number| format!("{:x<200}", name("b", number));
+    assert_each_has_a_name_after_a_recovery(&mut miss_copies(|cluster| rename_long_rows(cluster, longer)), longer);
+}
+
+#[test]
+fn a_follower_with_no_room_for_missed_edits_and_renames_keeps_each_value_under_a_name() {
+    let new_name = |number| name("b", number);
+    let cluster = &mut miss_copies(|cluster| {
+        for number in 0..ROWS / 4 {
+            let patch = Patch::new([b"end 0 100\n", &[b'e'; 100][..]].concat().into(), Vec::new()).unwrap();
+            let append = Write::new(key(&name("a", number)), Change::Patch(patch), Condition::default());
+            cluster.call(0, Request::Write(append)).unwrap();
+        }
+        rename_long_rows(cluster, new_name);
+    });
+    assert_each_has_a_name_after_a_recovery(cluster, new_name);
+}
+
+/// The new names have rows already, so it has room to give them their items. Their values are not to be had from the others.
+#[test]
+fn a_follower_with_no_room_keeps_values_that_have_replaced_others_though_their_old_names_are_put_again() {
+    let (numbers, mut values) = (|| (0..ROWS / 4).step_by(2), Vec::new());
+    let value_of = |cluster: &mut Cluster, via, number| match cluster.get(via, &name("a", number)) {
+        Ok(Response::Found { item, .. }) => Some(item.fingerprint),
+        _ => None,
+    };
+    let cluster = &mut miss_copies(|cluster| {
+        for number in numbers() {
+            values.push(value_of(cluster, 0, number));
+            ["0", "1", "2", "3"].into_iter().for_each(|copy| _ = cluster.delete(0, &name(copy, number)).unwrap());
+            let [from, to] = [number, number + 1].map(|number| key(&name("a", number)));
+            applied(cluster.call(0, batch(vec![Operation::new(to, Action::Move(Source::new(from)))])));
+            cluster.put(0, &name("a", number), 3).unwrap();
+        }
+        let has_rotated = |(key, _): &(Key, _)| key.name().starts_with("front-a/");
+        cluster.script.censor = Some(Box::new(
+            move |_, _, message| matches!(message, Message::Call { op: Op::Fetch(blobs), .. } if blobs.iter().any(has_rotated)),
+        ));
+    });
+    recover_on_the_small_node(cluster);
+    for (number, value) in numbers().zip(values) {
+        let left = [number, number + 1].map(|number| value_of(cluster, 2, number));
+        assert!(value.is_some() && left.contains(&value), "value {number} has neither name");
     }
 }
 
