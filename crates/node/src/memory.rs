@@ -54,10 +54,12 @@ pub enum Line {
     Edits,
     /// Values that the batches which this node runs have read, in order to copy or edit them.
     Batches,
+    /// The rows that those batches copy or move in place.
+    Rows,
 }
 
 impl Line {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::SmallGets,
         Self::LargeGets,
         Self::Excerpts,
@@ -67,6 +69,7 @@ impl Line {
         Self::Puts,
         Self::Edits,
         Self::Batches,
+        Self::Rows,
     ];
 
     pub fn of_get(bytes: u64) -> Self {
@@ -79,7 +82,7 @@ impl Line {
             // Enough to keep a fast disk busy, and a second's work for a very slow one.
             Self::ScannedValues => 8 * MIB,
             Self::SmallGets | Self::Excerpts => 16 * MIB,
-            Self::LargeGets | Self::Listings | Self::Edits | Self::Batches => 32 * MIB,
+            Self::LargeGets | Self::Listings | Self::Edits | Self::Batches | Self::Rows => 32 * MIB,
             Self::Pages => 48 * MIB,
             // All that two nodes' front ends let through by default.
             Self::Puts => 96 * MIB,
@@ -135,7 +138,7 @@ impl Memory {
     /// `None` if it would have to wait.
     pub fn try_take(&self, need: Need) -> Option<Reservation<'_>> {
         if need.caller == self.own_id
-            && !matches!(need.line, Line::ScannedValues | Line::Excerpts | Line::Edits | Line::Batches)
+            && !matches!(need.line, Line::ScannedValues | Line::Excerpts | Line::Edits | Line::Batches | Line::Rows)
         {
             return Some(self.reservation(Need { bytes: 0, ..need }));
         }

@@ -83,6 +83,13 @@ pub fn deletion_bytes(key: &Key, kept: Option<RowSize>) -> u64 {
     removal_bytes(key) + kept.map_or(0, |size| item_bytes(key, size) + row_bytes(key) + SHORT.row_bytes)
 }
 
+/// What a move writes for an item of this size. Under a rule, the target's own item is taken to be as large.
+pub fn transfer_bytes(env: &Env, from: &Key, to: &Key, row_bytes: u64) -> u64 {
+    let size = RowSize { row_bytes, disk_bytes: 0 };
+    let kept = |key| env.keep(key).map(|_| size);
+    item_bytes(to, size) + deletion_bytes(from, kept(from)) + kept(to).map_or(0, |size| item_bytes(to, size))
+}
+
 /// What a delete that keeps a version adds to the merged index: a marker, a tombstone, and a little in the version's own row.
 pub fn marker_bytes(key: &Key) -> u64 {
     2 * row_bytes(key)

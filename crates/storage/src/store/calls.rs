@@ -161,6 +161,11 @@ impl Store {
         self.index.fresh_bytes() > 2 * self.settings.memtable_bytes
     }
 
+    /// Whether the index's changes, with those that a checkpoint is writing, leave memory for a large batch's.
+    pub fn has_memory_for_rows(&self) -> bool {
+        self.index.footprint().bytes < self.settings.memtable_bytes / 2 * 3
+    }
+
     /// The key's record, for an entry that is being applied. It was probably looked up while the entry was written.
     pub fn replaced_by_entry(&self, key: &Key) -> Result<Option<Arc<Record>>> {
         self.index.item(key)

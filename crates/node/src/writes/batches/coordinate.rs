@@ -6,12 +6,11 @@
 
 use super::{
     entry_bytes,
-    plan::{self, Halt},
+    plan::{self, Halt, Reservations},
     propose::Proposer,
     resolve,
 };
 use crate::{
-    memory::Reservation,
     replicas::{Fate, receipts},
     routing::Lead,
     scheduler::{Tenant, WAIT_AT_MOST, Waiter},
@@ -151,8 +150,8 @@ impl Leader {
         Ok(fate)
     }
 
-    /// Returns the section that has the home, the spans of the others, and the memory for the values.
-    async fn prepare_all(&self, this: &mut Try<'_>) -> Result<(Section, Vec<Span>, Option<Reservation<'_>>), Halt> {
+    /// Returns the section that has the home, the spans of the others, and its memory.
+    async fn prepare_all(&self, this: &mut Try<'_>) -> Result<(Section, Vec<Span>, Reservations<'_>), Halt> {
         let home = &this.last.1.key;
         // So that it locks no key while another has no leader.
         for key in Vec::from_iter(this.batch.keys().chain(this.batch.guards.iter().map(|(key, _)| key))) {

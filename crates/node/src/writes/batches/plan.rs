@@ -6,15 +6,16 @@ use crate::{
     memory::{Line, Need, Reservation},
     replicas::{batches::objection, cost},
     routing::{Who, response},
+    scheduler::WAIT_AT_MOST,
     task::{FIND_WITHIN, Fail, Served},
     writes::{Leader, editor::has_digests},
 };
 use futures_util::{StreamExt, stream};
 use oncekv_service::{Request, Response};
-use oncekv_storage::MOST_OWNERS;
+use oncekv_storage::{MOST_OWNERS, RowSize};
 use oncekv_types::{
-    Action, Attributes, Batch, BatchOutcome, Error, Form, Item, Key, MAX_BATCH_BYTES, Misfit, Operation, PIECES, Patch,
-    RangeId, Value, is_derived,
+    Action, Attributes, Batch, BatchOutcome, Error, Form, Item, Key, Limit, MAX_BATCH_BYTES, Misfit, Operation, PIECES,
+    Patch, RangeId, Value, is_derived,
 };
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Op, Section};
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,10 @@ use std::collections::{BTreeMap, BTreeSet};
 const READS_AT_ONCE: usize = 64;
 /// An item that is borrowed goes into its clause. Long ones would make many sections, each of which waits for checkpoints.
 const BORROWED_ITEM_BYTES: usize = 1024;
+
+/// The guess for an item in a range of which this node has no replica.
+const UNSEEN_ROW_BYTES: u64 = 4 << 10;
+const FEW_ROWS_BYTES: u64 = 256 << 10;
 
 /// Why a try ends before its commit.
 pub enum Halt {
@@ -36,6 +41,9 @@ impl<T: Into<Fail>> From<T> for Halt {
         Self::Failed(fail.into())
     }
 }
+
+/// A batch's memory: for the values that it has made, and for the rows that it will write.
+pub type Reservations<'a> = [Option<Reservation<'a>>; 2];
 
 /// Clauses that must be in one entry, and the value that the last one stores.
 type Unit = (Vec<Clause>, Option<(Value, Attributes)>);
@@ -167,18 +175,26 @@ fn take_borrowed(env: &Env, derived: &mut Vec<(Derived, Option<Item>)>) -> Resul
     Ok(units)
 }
 
+/// What the rows take that copies and moves write in place, until a checkpoint has them. Their clauses are far shorter.
+fn taken_row_bytes(env: &Env, units: &[Unit]) -> oncekv_storage::Result<u64> {
+    let mut bytes = 0;
+    for clause in units.iter().flat_map(|(clauses, _)| clauses) {
+        let Some(from) = clause.taken() else { continue };
+        let source = env.store.view().item(from)?;
+        let row_bytes = source.map_or(UNSEEN_ROW_BYTES, |it| RowSize::of(&it.item, &env.settings.storage).row_bytes);
+        bytes += cost::transfer_bytes(env, from, &clause.key, row_bytes);
+    }
+    Ok(bytes)
+}
+
 /// Each is awaited to its end, whatever becomes of the others.
 async fn some_at_once<T>(reads: Vec<impl Future<Output = T>>) -> Vec<T> {
     stream::iter(reads).buffered(READS_AT_ONCE).collect().await
 }
 
 impl Leader {
-    /// The batch's sections, and the memory for the values that have been made.
-    pub(super) async fn plan(
-        &self,
-        batch: &Batch,
-        conflicts: u32,
-    ) -> Result<(Vec<Section>, Option<Reservation<'_>>), Halt> {
+    /// The batch's sections, and its memory.
+    pub(super) async fn plan(&self, batch: &Batch, conflicts: u32) -> Result<(Vec<Section>, Reservations<'_>), Halt> {
         let leaves_bases = conflicts > 1;
         let mut rewritten = if leaves_bases { self.sources_with_bases(batch).await? } else { BTreeSet::new() };
         let copied = Vec::from_iter(
@@ -212,12 +228,31 @@ impl Leader {
                 return Err(Halt::Refused(BatchOutcome::TooLarge { operation: derived.operation() }));
             }
         }
+        let for_rows = self.reserve_rows(&units).await?;
         let need = Need { line: Line::Batches, caller: self.cx.env(|env| env.id), bytes };
-        let reservation = if bytes > 0 { Some(self.memory.take(need, false).await?) } else { None };
+        let for_values = if bytes > 0 { Some(self.memory.take(need, false).await?) } else { None };
         for made in some_at_once(derived.into_iter().zip(sizes).map(|(it, size)| self.make(it, size)).collect()).await {
             units.extend(made?);
         }
-        Ok((self.cx.env(|env| divide(env, units)), reservation))
+        Ok((self.cx.env(|env| divide(env, units)), [for_values, for_rows]))
+    }
+
+    /// A few rows need none, so that they wait for no large batch.
+    async fn reserve_rows(&self, units: &[Unit]) -> Served<Option<Reservation<'_>>> {
+        let (bytes, until) = (self.cx.env(|env| taken_row_bytes(env, units))?, self.cx.now() + WAIT_AT_MOST);
+        if bytes <= FEW_ROWS_BYTES {
+            return Ok(None);
+        }
+        let reservation =
+            self.memory.take(Need { line: Line::Rows, caller: self.cx.env(|env| env.id), bytes }, false).await?;
+        // The rows of earlier batches have passed from that count to the index's.
+        while !self.cx.env(|env| env.store.has_memory_for_rows()) {
+            if self.cx.now() > until {
+                return Err(Error::Overloaded(Limit::Memory).into());
+            }
+            self.cx.tick().await;
+        }
+        Ok(Some(reservation))
     }
 
     /// Each entry is judged as it is proposed. But a batch of many would be refused only after most had waited for seconds.

@@ -314,6 +314,23 @@ fn miss_moves(shape: Shape) {
     });
 }
 
+/// A clause has some tens of bytes, and makes a row of 8 KiB in the memory of each member.
+#[test]
+fn batches_that_copy_long_rows_wait_for_the_memory_that_those_will_take() {
+    let mut shape = shape();
+    shape.settings.storage.capacity_bytes = 1 << 30;
+    tell(shape, |cluster| {
+        put_long_rows(cluster);
+        cluster.script.censor = Some(Box::new(|_, _, message| {
+            matches!(message, Message::Group(GroupMessage { body: Body::Append { .. }, .. }))
+        }));
+        cluster.after(secs(5), |cluster| cluster.script.censor = None);
+        let answers = all_at_once(cluster, (0..24).map(|to| transfers(Action::Copy, "a", &format!("b{to}"), 0..ROWS)));
+        let refused = answers.iter().filter(|it| **it == Err(Error::Overloaded(oncekv_types::Limit::Memory))).count();
+        assert!((6..12).contains(&refused), "{answers:?}");
+    });
+}
+
 fn put_folder(cluster: &mut Cluster) {
     (0..20).for_each(|number| _ = cluster.put(0, &name("0", number), 100_000).unwrap());
 }
