@@ -31,7 +31,9 @@ async fn a_listing_takes_only_a_version_4_signature() {
     assert_eq!(old.send_as_it_is().await.outcome(), "400 InvalidRequest");
     assert_eq!(server.get("/docs?AWSAccessKeyId=oncekv&Expires=1&Signature=x").await.outcome(), "400 InvalidRequest");
     let wrong_secret = Credentials { id: "oncekv".into(), ..Credentials::generate() };
-    assert_eq!(list().signed_by(&wrong_secret).send().await.outcome(), "403 SignatureDoesNotMatch");
+    let refusal = list().signed_by(&wrong_secret).send().await;
+    assert_eq!(refusal.outcome(), "403 SignatureDoesNotMatch");
+    assert!(refusal.element("Message").is_some_and(|message| message.contains("secret")));
     assert_eq!(list().signed_by(&Credentials::generate()).send().await.outcome(), "403 InvalidAccessKeyId");
 }
 
@@ -112,4 +114,15 @@ async fn a_key_stays_within_its_role_and_prefix() {
     assert_eq!(batch.send().await.outcome(), "200 AccessDenied");
     assert_eq!(request("GET", "/").send().await.element("Name"), Some("docs"));
     assert_eq!(request("GET", "/docs?marker=a&prefix=ann%2F").send().await.element("Key"), Some("ann/a"));
+}
+
+#[tokio::test]
+async fn the_headers_that_a_content_network_adds_need_no_signature_and_are_not_stored() {
+    let server = Server::open().await;
+    let put = server.request("PUT", "/docs/a").body("text");
+    for put in [put.clone().sign().0, put.presign(60)] {
+        assert_eq!(put.unsigned_header("x-amz-cf-id", "abc==").send_as_it_is().await.outcome(), "200");
+    }
+    let answer = server.get("/docs/a").await;
+    assert_eq!((&*answer.body, answer.header("x-amz-cf-id")), ("text", None));
 }
