@@ -3,11 +3,11 @@
 use super::{delays::Stopwatch, start::Start};
 use crate::{
     cx::Cx,
+    env::revived_rules,
     recovery::{CatchUp, Fills, ValueRepair},
     replicas::{Replica, lost_receipts, tick::Elections},
     scans::Parts,
     task::Shared,
-    writes::revived_rules,
 };
 use oncekv_replication::Surroundings;
 use oncekv_service::{FrontEndMetrics, NodeMetrics};
@@ -72,7 +72,7 @@ impl Metrics {
             front_ends.leaving = front_ends.leaving.or(env.peers.own().stopping.then_some(true));
             let unreadable = self.repair.unreadable_values() + self.fills.unreadable_values(replicas);
             let is_held =
-                |it: &Replica| it.group().is_leader() && revived_rules::has_undone_change(it, env) == Some(true);
+                |it: &Replica| it.group().is_leader() && revived_rules::is_undone(it.stamps().rules, env) == Some(true);
             NodeMetrics {
                 ready: reaches_a_leader && !env.peers.own().stopping,
                 is_catching_up: self.start.with(|start| start.is_catching_up(replicas, env, reaches_a_leader)),

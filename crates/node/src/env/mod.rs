@@ -14,6 +14,7 @@ mod peers;
 mod presence;
 mod progress;
 mod read_rounds;
+pub mod revived_rules;
 mod roll;
 mod routes;
 mod rules;

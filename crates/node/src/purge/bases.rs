@@ -24,6 +24,7 @@ pub async fn drop_bases(
     cx: &Cx,
     repair: &ValueRepair,
     leader: &Leader,
+    passed: &super::Unmarked,
     span: Span,
     is_covered: bool,
 ) -> Served<(Step, VersionsLeft)> {
@@ -48,7 +49,7 @@ pub async fn drop_bases(
     let (keys, is_done) = (dropped.iter().map(|it| it.0).sum(), dropped.iter().all(|it| it.1));
     let step = Step { keys, next: if is_done { next } else { start.clone() } };
     if let Some(range) = unmarked {
-        leader.unmarked.note_passed(cx, &range, Span { start, end: step.next.clone() });
+        passed.note_passed(cx, &range, Span { start, end: step.next.clone() });
     }
     Ok((step, if is_covered && is_done { left } else { VersionsLeft::default() }))
 }

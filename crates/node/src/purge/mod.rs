@@ -21,6 +21,7 @@ pub async fn step(
     cx: &Cx,
     repair: &ValueRepair,
     leader: &Leader,
+    passed: &Unmarked,
     span: Span,
     is_covered: bool,
 ) -> Served<(Step, VersionsLeft)> {
@@ -43,5 +44,5 @@ pub async fn step(
             return Ok((Step { keys: 0, next: end }, VersionsLeft::default()));
         }
     }
-    bases::drop_bases(cx, repair, leader, Span { end, ..part }, is_covered).await
+    bases::drop_bases(cx, repair, leader, passed, Span { end, ..part }, is_covered).await
 }

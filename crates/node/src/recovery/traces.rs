@@ -3,11 +3,12 @@
 use super::ValueRepair;
 use crate::{
     cx::Cx,
+    env::revived_rules::system_era,
     records::page,
     replicas::remains::Remains,
     routing::Router,
     task::{Fail, Served},
-    writes::{revived_rules::system_era, rules},
+    writes::rules,
 };
 use bytes::Bytes;
 use futures_util::future::try_join_all;

@@ -129,7 +129,7 @@ pub fn refound(
     Ok(id)
 }
 
-/// See `writes/revived_rules.rs`.
+/// See `env/revived_rules.rs`.
 fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf) -> Result<()> {
     let rules = env.store.view().item(&Key::new(Space::System, RULES))?;
     let serial = rules.iter().flat_map(|rules| rules.item.attributes.get(SERIAL));
@@ -177,7 +177,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
             .then_some(oncekv_types::RowHorizons { history: last, staged: last }),
         greatest_order: greatest_order.filter(|order| *order >= last),
         // With any serial, a leader reads the rules before it takes a write.
-        rules: match crate::writes::revived_rules::must_stay_noted(known.rules, env) {
+        rules: match crate::env::revived_rules::must_stay_noted(known.rules, env) {
             true => known.rules,
             false => known.rules.max(env.rules.serial()).max(1),
         },

@@ -6,7 +6,7 @@ use super::{
     split,
     table::{Notice, Replicas},
 };
-use crate::{env::Env, writes::revived_rules::must_stay_noted};
+use crate::env::{Env, revived_rules::must_stay_noted};
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
 use oncekv_service::Order;
 use oncekv_types::{Epoch, Generation, Key, LogIndex, Member, NodeId, RangeId};

@@ -51,6 +51,7 @@ pub struct Services {
     pub change_waits: ChangeWaits,
     pub checks: Arc<Checks>,
     purges: Arc<Purges>,
+    unmarked: purge::Unmarked,
     pub metrics: Arc<Metrics>,
     pub reports: Arc<Reports>,
     pub coordination: Arc<Coordination>,
@@ -73,6 +74,7 @@ impl Services {
         Self {
             feeds: Shared::default(),
             hot: Hot::default(),
+            unmarked: Default::default(),
             forcing: Forcing::new(cx.clone(), repair.clone()),
             snapshots: Snapshots::new(cx.clone()),
             scans: Scans::new(cx.clone(), router.clone(), parts.clone(), memory.clone()),
@@ -383,12 +385,15 @@ impl Services {
             }
             // Boxed, so that a get doesn't carry their state about.
             Request::DeleteSpan(_) => unreachable!("it is served with its caller"),
-            Request::DropBases(span) => Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span, true))
-                .await
-                .map(|it| Response::Step(it.0)),
+            Request::DropBases(span) => {
+                Box::pin(purge::step(&self.cx, &self.repair, &self.leader, &self.unmarked, span, true))
+                    .await
+                    .map(|it| Response::Step(it.0))
+            }
             Request::PurgeStep { span, is_covered } => {
                 let (step, left) =
-                    Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span, is_covered)).await?;
+                    Box::pin(purge::step(&self.cx, &self.repair, &self.leader, &self.unmarked, span, is_covered))
+                        .await?;
                 Ok(Response::PurgeStep(step, left))
             }
             Request::NoteRules { span, serial } => {

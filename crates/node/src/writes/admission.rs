@@ -372,7 +372,7 @@ impl Round {
             return Verdict::Wait(Limit::RangeChange);
         }
         if key.is_in(Space::User) {
-            match super::revived_rules::has_undone_change(replica, env) {
+            match crate::env::revived_rules::is_undone(replica.stamps().rules, env) {
                 Some(true) => return Verdict::End(Fate::Refused(Error::Unavailable)),
                 Some(false) if replica.knows_rules(env) => {}
                 _ => return Verdict::Wait(Limit::RangeChange),

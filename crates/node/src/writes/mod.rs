@@ -19,7 +19,7 @@ mod passed_on;
 mod permits;
 mod preconditions;
 mod repeats;
-pub mod revived_rules;
+mod revived_rules;
 pub mod rules;
 pub mod spans;
 mod stage;

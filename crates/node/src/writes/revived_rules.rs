@@ -1,47 +1,17 @@
-//! A recovery of the system range may bring back a rule that was removed or lengthened. So nothing expires by a rule from
-//! then on, until an admin has confirmed the rules.
-//!
-//! It may also undo a rule that keeps history. A range that has noted such a change can't tell what that was, and so takes
-//! no user's write until then.
+//! Reads what a recovery has done to [the rules](crate::env::revived_rules), and whether an admin has confirmed them.
 
 use crate::{
     cx::Cx,
-    env::Env,
-    replicas::Replica,
+    env::{
+        Env,
+        revived_rules::{may_be_unconfirmed, system_era},
+    },
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, survive},
 };
 use oncekv_service::{Request, Response};
-use oncekv_types::{Key, SERIAL, Span, era, first_serial_of, recovered_rules_key, unconfirmed_rules_key};
+use oncekv_types::{Key, SERIAL, recovered_rules_key, unconfirmed_rules_key};
 use oncekv_wire::Op;
-
-/// A node that has read the recovered rules has heard of the range that it read them from.
-pub fn system_era(env: &Env) -> u64 {
-    env.lasting_routes.recovered_within(&Span::system()).map(|range| era(range.generation)).max().unwrap_or(0)
-}
-
-pub fn may_be_unconfirmed(env: &Env) -> bool {
-    env.rules.confirmed_era() < system_era(env)
-}
-
-/// Whether the last change that it has noted is undone, and no admin has confirmed that. `None` if this node has yet to look.
-pub fn has_undone_change(replica: &Replica, env: &Env) -> Option<bool> {
-    is_undone(replica.stamps().rules, env)
-}
-
-/// Whether a later serial must not take this one's place, as it would in a merge.
-pub fn must_stay_noted(noted: u64, env: &Env) -> bool {
-    is_undone(noted, env) != Some(false)
-}
-
-fn is_undone(noted: u64, env: &Env) -> Option<bool> {
-    // A recovered range has 1 in place of none. A change of this era needs no look, and the system range may be down.
-    if noted <= 1 || noted >= first_serial_of(system_era(env)) {
-        return Some(false);
-    }
-    let (era, kept) = env.rules.kept_by_recovery();
-    (era >= system_era(env)).then(|| kept.is_some_and(|kept| kept < noted && noted < first_serial_of(era)))
-}
 
 /// The system range has given no answer.
 pub(super) fn fall_back(env: &mut Env) {

@@ -4,6 +4,7 @@ use super::revived_rules;
 use crate::{
     cx::Cx,
     env::Env,
+    env::revived_rules::{is_undone, may_be_unconfirmed, system_era},
     replicas::{Fate, Replica},
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, survive},
@@ -27,11 +28,7 @@ static NO_RULES: LazyLock<Arc<Rules>> = LazyLock::new(Arc::default);
 pub fn in_force(leader: &Replica, env: &Env) -> Option<Arc<Rules>> {
     let group = leader.group();
     let is_changing = || group.unapplied(group.last().index).any(|entry| Proposal::notes_rules(entry));
-    let rules = if revived_rules::may_be_unconfirmed(env) || env.rules.are_saved_ones() {
-        &NO_RULES
-    } else {
-        env.rules.latest()
-    };
+    let rules = if may_be_unconfirmed(env) || env.rules.are_saved_ones() { &NO_RULES } else { env.rules.latest() };
     let has_read = leader.stamps().rules <= env.rules.serial();
     (has_read && leader.knows_rules(env) && !is_changing()).then(|| rules.clone())
 }
@@ -45,7 +42,7 @@ pub async fn note(cx: &Cx, router: &Router, span: Span, serial: u64) -> Served<S
         let own = cx.with(|replicas, env| {
             let own = replicas.serving(&span.start)?;
             // A later note would hide the undone one, and no write gets in meanwhile.
-            Some((own.range().clone(), own.stamps().rules >= serial || revived_rules::has_undone_change(own, env)?))
+            Some((own.range().clone(), own.stamps().rules >= serial || is_undone(own.stamps().rules, env)?))
         });
         let (range, is_done) = own.ok_or_else(|| cx.elsewhere(&span.start))?;
         if is_done {
@@ -65,7 +62,7 @@ pub async fn catch_up_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
         revived_rules::look_for_confirmation(&cx, &router).await?;
         let noted = cx.with(|replicas, _| replicas.iter().map(|own| own.stamps().rules).max()).unwrap_or(0);
         catch_up(&cx, &router, noted, FIND_WITHIN).await?;
-        cx.env(|env| env.save_rules(revived_rules::system_era(env), noted));
+        cx.env(|env| env.save_rules(system_era(env), noted));
     }
 }
 

@@ -154,7 +154,7 @@ impl Plan {
     /// `None` unless this node leads at `start`, the step is still no repeat and under one rule, and its rows have room.
     fn propose(self, replicas: &mut Replicas, env: &mut Env, start: &Key) -> Served<Option<Receiver<Fate>>> {
         let own = replicas.owner(start).filter(|own| repeats::may_propose_step(own, env, &self.deletion));
-        match own.and_then(|own| super::revived_rules::has_undone_change(own, env)) {
+        match own.and_then(|own| crate::env::revived_rules::is_undone(own.stamps().rules, env)) {
             Some(true) => return Err(Error::Unavailable.into()),
             Some(false) => {}
             None => return Ok(None),
