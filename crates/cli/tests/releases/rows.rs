@@ -22,20 +22,25 @@ pub struct Row {
 }
 
 impl Row {
+    fn new(mut line: Value, bytes: &[u8]) -> Self {
+        // This is what no id means.
+        let null = format!("null:{}", line["version"].as_str().unwrap());
+        let fields = line.as_object_mut().unwrap();
+        fields.entry("id").or_insert(null.into());
+        // A copy may doubt a date that its source trusts.
+        fields.remove("modified_shared");
+        Self { digest: (line["deleted"] != true).then(|| digest(bytes)), line }
+    }
+
     pub fn is_current(&self) -> bool {
         self.line["replaced"].is_null()
     }
 
-    pub fn id(&self) -> &str {
-        self.line.get("id").unwrap_or(&self.line["version"]).as_str().unwrap().trim_start_matches("null:")
-    }
-
-    /// What an archive of the last release has of it. That has no marker's date, and no id of a value under no rule.
-    fn as_archived(&self, has_history: bool) -> Self {
-        let mut line = Value::from_iter(["content_type", "attributes"].map(|field| (field, self.line[field].clone())));
-        line["modified"] = self.digest.map(|_| self.line["modified"].clone()).into();
+    /// The last release's archives lack the time at which a version was replaced, and the serial of a value's rule.
+    fn as_archived(&self) -> Self {
+        let mut line = self.line.clone();
         line["replaced"] = (!self.is_current()).then_some(true).into();
-        line["id"] = has_history.then(|| self.id()).into();
+        line["rule_serial"].take();
         Self { line, digest: self.digest }
     }
 }
@@ -65,8 +70,7 @@ impl Rows {
                 return Some(rows);
             };
             let bytes = &rest.split_off(..=size as usize).unwrap()[..size as usize];
-            let digest = (line["deleted"] != true).then(|| digest(bytes));
-            rows.keys.entry(line["key"].as_str().unwrap().into()).or_default().push(Row { line, digest });
+            rows.keys.entry(line["key"].as_str().unwrap().into()).or_default().push(Row::new(line, bytes));
         }
     }
 
@@ -82,10 +86,27 @@ impl Rows {
         self.keys.keys().filter_map(|key| Some((key.as_str(), self.value(key)?))).collect()
     }
 
-    pub fn as_archived(&self) -> Self {
-        let archived = |rows: &[Row]| rows.iter().map(|row| row.as_archived(rows.len() > 1)).collect();
-        let keys = self.keys.iter().map(|(key, rows)| (key.clone(), archived(rows))).collect();
-        Self { keys, rules: self.rules.clone() }
+    /// The keys with a value or version whose bytes none of `others` has under that key.
+    pub fn only_here(&self, others: &[&Self]) -> Vec<&str> {
+        let is_elsewhere = |key, row: &Row| others.iter().flat_map(|it| it.of(key)).any(|it| it.digest == row.digest);
+        let has_own = |key, rows: &[Row]| rows.iter().any(|row| row.digest.is_some() && !is_elsewhere(key, row));
+        self.keys.iter().filter(|(key, rows)| has_own(key.as_str(), rows)).map(|(key, _)| key.as_str()).collect()
+    }
+
+    /// No version counts as replaced earlier than it was, or it would expire too soon.
+    #[track_caller]
+    pub fn assert_restored_from(&self, source: &Self, what: &str) {
+        let as_archived = |rows: &Self| {
+            let keys = rows.keys.iter().map(|(key, rows)| (key.clone(), rows.iter().map(Row::as_archived).collect()));
+            Self { keys: keys.collect(), rules: rows.rules.clone() }
+        };
+        as_archived(self).assert_same(&as_archived(source), what);
+        for (copy, original) in self.keys.values().flatten().zip(source.keys.values().flatten()) {
+            assert!(
+                copy.line["replaced"].as_str() >= original.line["replaced"].as_str(),
+                "{what}: {copy:?}, {original:?}"
+            );
+        }
     }
 
     #[track_caller]

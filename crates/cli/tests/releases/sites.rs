@@ -1,12 +1,12 @@
 //! An upgrade with everything in use: versions, rules, buckets, backups, a standby and a mirror, all of which the
-//! last release made. docs/testing.md says how to run more seeds.
+//! last release made. They then become copies of this release's kind. docs/testing.md says how to run more seeds.
 
 use crate::{
-    harness::until,
-    http::Node,
+    harness::{Ran, until},
+    http::{Node, kv},
     rows::Rows,
     site::{
-        Release::{Last, This},
+        Release::{self, Last, This},
         Site,
     },
     writers::Writers,
@@ -15,11 +15,43 @@ use oncekv_types::MAX_VALUE_BYTES;
 
 const RULES: [&str; 3] = ["docs/ --history", "logs/ --for 30d --expire 9d", "hourly/ --every 1h"];
 const BUCKETS: [(&str, &str); 2] = [("bin", "Enabled"), ("paused", "Suspended")];
+/// A client writes it at the mirror's target and at the standby, which the last release allows.
+const OWN_KEY: &str = "docs/own";
 
 /// A chain of archives, and what their source held at its end.
 struct Chain {
     paths: String,
     rows: Rows,
+}
+
+impl Chain {
+    /// Gives the new cluster.
+    fn assert_restores(&self) -> Site {
+        let site = Site::start(This, 1);
+        site.run(This, &format!("check-backup {}", self.paths)).text();
+        site.run(This, &format!("restore {}", self.paths)).text();
+        site.rows().assert_restored_from(&self.rows, &self.paths);
+        site
+    }
+}
+
+/// Has `command` make a locked copy of `site`. It must name and keep all that is not `elsewhere`, until that is given up.
+fn convert(site: &Site, elsewhere: &[&Rows], command: impl Fn(&str) -> Ran) {
+    let before = site.rows();
+    let own = before.only_here(elsewhere);
+    if !own.is_empty() {
+        assert!(!command("").ok, "it went on, though only the copy has {own:?}");
+        let Ran { ok, out, err } = command("--overwrite");
+        let said = String::from_utf8(out).unwrap() + &err;
+        assert!(!ok && own.iter().all(|key| said.contains(&format!("{key:?}"))), "it should have named {own:?}");
+        site.rows().assert_same(&before, "the copy, after refusals");
+
+        let paths = site.cluster.path("own.tar").display().to_string();
+        site.run(This, &format!("backup '' {paths}")).text();
+        Chain { paths, rows: before.clone() }.assert_restores();
+    }
+    command(if own.is_empty() { "--overwrite" } else { "--overwrite --yes" }).text();
+    assert_eq!(site.cluster.node(1).send("PUT", &kv(OWN_KEY), &[], b"again").json()["error"], "is_copy");
 }
 
 struct Sites {
@@ -57,16 +89,24 @@ impl Sites {
         Self { east, west, standby, writers, chains: Vec::new() }
     }
 
+    /// The target also keeps more history than its source.
+    fn give_the_copies_data_of_their_own(&self) {
+        self.west.run(Last, "rule set scratch/ --history").text();
+        for site in [&self.west, &self.standby] {
+            site.cluster.node(1).put(OWN_KEY, "nowhere else");
+        }
+    }
+
     fn mirror_line(&self, options: &str) -> String {
         format!("mirror '' --to {} {options}", self.west.urls())
     }
 
-    /// With the last release's command. Nobody writes meanwhile, so it is known what the archive must hold.
-    fn back_up(&mut self, name: &str) -> String {
+    /// Nobody writes meanwhile, so it is known what the archive must hold.
+    fn back_up(&mut self, release: Release, name: &str) -> String {
         let (path, earlier) = (self.east.cluster.path(name).display().to_string(), self.chains.last());
         let since = earlier.map(|chain| format!("--since {}", chain.paths.rsplit(' ').next().unwrap()));
         let parts = if name.ends_with('/') { "--part-size 1MiB" } else { "" };
-        self.east.run(Last, &format!("backup '' {path} {parts} {}", since.unwrap_or_default())).text();
+        self.east.run(release, &format!("backup '' {path} {parts} {}", since.unwrap_or_default())).text();
         let paths = earlier.map_or(path.clone(), |chain| format!("{} {path}", chain.paths));
         self.chains.push(Chain { paths, rows: self.east.rows() });
         path
@@ -74,7 +114,7 @@ impl Sites {
 
     fn back_up_to_the_standby(&mut self, name: &str) {
         self.writers.write(&self.east.ports());
-        let path = self.back_up(name);
+        let path = self.back_up(Last, name);
         self.standby.run(Last, &format!("restore {path}")).text();
     }
 
@@ -101,10 +141,13 @@ impl Sites {
 
         assert!(mirror.is_running(), "{}", self.east.cluster.read("mirror.log"));
         drop(mirror);
-        self.east.run(Last, &self.mirror_line("--once")).text();
+        let once = self.east.run(Last, &self.mirror_line("--once"));
+        assert!(once.ok || once.err.contains(OWN_KEY), "{}", once.err);
         let east = self.east.rows();
         self.writers.assert_kept_in(&east, "the upgraded source");
-        assert_eq!(self.west.rows().values(), east.values(), "the old mirror left the sites apart");
+        let mut west = self.west.rows();
+        west.keys.remove(OWN_KEY);
+        assert_eq!(west.values(), east.values(), "the old mirror left the sites apart");
         for site in [&self.east, &self.west] {
             until("the replicas are verified", || site.run(This, "verify").ok);
         }
@@ -117,21 +160,78 @@ impl Sites {
     }
 
     fn restore_each_old_chain(&self) {
-        for Chain { paths, rows } in &self.chains {
-            let site = Site::start(This, 1);
-            site.run(This, &format!("check-backup {paths}")).text();
-            site.run(This, &format!("restore {paths}")).text();
-            site.rows().as_archived().assert_same(&rows.as_archived(), paths);
-            Self::assert_buckets_at(&site);
+        for chain in &self.chains {
+            Self::assert_buckets_at(&chain.assert_restores());
         }
     }
+
+    fn convert_the_mirror(&mut self) {
+        let east = self.east.rows();
+        convert(&self.west, &[&east], |options| self.east.run(This, &self.mirror_line(&format!("--once {options}"))));
+        self.west.rows().assert_same(&east, "the converted target");
+        self.east.rows().assert_same(&east, "the source");
+        Self::assert_buckets_at(&self.west);
+
+        let _mirror = self.east.spawn(This, &self.mirror_line(""), "mirror.log".as_ref());
+        self.writers.write(&self.east.ports());
+        self.east.run(This, &self.mirror_line("--once")).text();
+        self.west.rows().assert_same(&self.east.rows(), "the target");
+    }
+
+    fn convert_the_standby(&mut self) {
+        let Chain { paths, rows } = self.chains.last().unwrap();
+        let backed_up = Vec::from_iter(self.chains.iter().map(|chain| &chain.rows));
+        convert(&self.standby, &backed_up, |more| self.standby.run(This, &format!("restore --standby {paths} {more}")));
+        self.standby.rows().assert_restored_from(rows, "the converted standby");
+
+        // This release goes on with the old chain.
+        let path = self.back_up(This, "later.tar.zst");
+        self.standby.run(This, &format!("restore --standby {path}")).text();
+        self.standby.rows().assert_restored_from(&self.east.rows(), "the standby");
+        self.chains.last().unwrap().assert_restores();
+        Self::assert_buckets_at(&self.standby);
+    }
+
+    /// A purge after a switch used to make conflicts of destroyed versions.
+    fn switch_and_purge(&mut self) {
+        self.east.run(This, &self.mirror_line("--switch")).text();
+        for _ in 0..2 {
+            self.writers.write(&self.west.ports());
+            self.west.run(This, "purge --accept-bounds").text();
+            self.west.run(This, &format!("mirror '' --to {} --once", self.east.urls())).text();
+        }
+        let west = self.west.rows();
+        self.writers.assert_kept_in(&west, "the promoted target");
+        self.east.rows().assert_same(&west, "the old source");
+    }
+}
+
+fn upgrade_all(copies_have_own_data: bool) {
+    let seed: u64 = std::env::var("UPGRADE_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let mut sites = Sites::in_the_last_release(seed);
+    if copies_have_own_data {
+        sites.give_the_copies_data_of_their_own();
+    }
+    sites.upgrade(seed.is_multiple_of(2) == copies_have_own_data);
+    for site in [&sites.west, &sites.standby] {
+        assert_eq!(site.rows().value(OWN_KEY).is_some(), copies_have_own_data);
+    }
+    let has_more_history = sites.west.rows().only_here(&[&sites.east.rows()]).concat().contains("scratch/");
+    assert_eq!(has_more_history, copies_have_own_data);
+    sites.restore_each_old_chain();
+    sites.convert_the_mirror();
+    sites.convert_the_standby();
+    sites.switch_and_purge();
 }
 
 #[test]
 #[ignore = "needs the last release"]
 fn an_upgrade_with_versions_rules_backups_a_standby_and_a_mirror_loses_nothing() {
-    let seed = std::env::var("UPGRADE_SEED").map_or(0, |seed| seed.parse().unwrap());
-    let mut sites = Sites::in_the_last_release(seed);
-    sites.upgrade(seed.is_multiple_of(2));
-    sites.restore_each_old_chain();
+    upgrade_all(false);
+}
+
+#[test]
+#[ignore = "needs the last release"]
+fn an_upgrade_names_and_keeps_what_only_a_standby_or_a_mirror_has_until_it_is_given_up() {
+    upgrade_all(true);
 }
