@@ -45,6 +45,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Shared blobs](shared-blobs.md) | Copies that write no value, and what damage does to their owners |
 | [Kept versions](kept-versions.md) | Where a key's history lies, and how it keeps its blobs through a catch-up |
 | [Incremental backups](incremental-backups.md) | Backups that cost what changed, and what they do once a point is gone |
+| [Staged rows](staged-rows.md) | Where a copy keeps rows that nobody may see yet, and how a copied history keeps its source's size |
 | [The mirror](mirror.md) | Tickets from the target keep many workers in order, with no clock |
 | [Two sites in the simulator](two-sites-in-the-simulator.md) | Each folder is listed after each write, so a promoted copy needs no model |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |

@@ -239,7 +239,7 @@ pub enum Request {
     /// Format 5. `Bound`. If a range begins at this key, and none of its keys does, it is split at its first.
     #[n(112)]
     TrimRange(#[n(0)] Key),
-    /// Format 5. `Done`, at once. For some seconds, placement tries to have the empty range that begins there absorbed.
+    /// Format 5. `Done`, at once. For some seconds, placement tries to have the range that begins there absorbed.
     #[n(113)]
     AbsorbRange(#[n(0)] Key),
     /// Format 7. `Installed`. It may be repeated.

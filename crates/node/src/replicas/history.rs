@@ -101,10 +101,12 @@ pub fn locate(view: &View, key: &Key, blob: Version) -> Result<Option<Located>> 
     newest.find_map(|row| row.map(|(key, record)| record.locate_version(&key, blob)).transpose()).transpose()
 }
 
-/// Whether a split of the range there would part a key from its kept versions.
+/// Whether a split of the range there would part a key from its kept versions, or from those that a copy may be about to stage.
 pub fn is_parted(view: &View, range: &Span, at: &Key) -> Result<bool> {
     let mut parted = at.parted_keys().filter(|key| range.contains(key));
-    Ok(parted.find_map(|key| view.keys(&key.history()).next()).transpose()?.is_some())
+    let first_row =
+        |key: Key| view.keys(&key.history()).next().or_else(|| Some(staged(view, &key).next()?.map(|it| it.0)));
+    Ok(parted.find_map(first_row).transpose()?.is_some())
 }
 
 /// The span's items, without the histories. A key that has only one comes with no record, so that a walk can count it as work.

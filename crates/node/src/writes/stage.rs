@@ -10,23 +10,28 @@ use super::lead::Leader;
 use crate::{
     reads,
     replicas::{history, staging::has_value_of},
-    task::{Served, Shared},
+    routing::Who,
+    task::{Served, Shared, survive},
 };
 use itertools::Itertools;
 use lru::LruCache;
 use oncekv_codec::{Ancestry, Comparison, Difference, Encoded};
 use oncekv_replication::{Put, RowEdit, StageCommand, Surroundings};
+use oncekv_service::Request;
 use oncekv_storage::{Record, Result, View};
 use oncekv_types::{
-    Content, Error, Form, Item, KEPT_TAIL_BYTES, Key, MirrorRefusal, Mirrored, Order, PIECES, Packing, Row, Selector,
-    Stage, Value, Version, VersionId,
+    Content, Error, Form, Item, KEPT_TAIL_BYTES, Key, Limit, MirrorRefusal, Mirrored, Order, PIECES, Packing, Row,
+    Selector, Stage, Value, Version, VersionId,
 };
+use oncekv_wire::Op;
 use std::{num::NonZeroUsize, time::Duration};
 
 /// Of the staged rows below a new one, and of the kept ones. A source's delta has the base of the row before it.
 const NEIGHBOURS: usize = 16;
 /// More keys than this are seldom staged at a time.
 const REMEMBERED_KEYS: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+/// A merge that takes longer goes on, and the row is sent again.
+const MERGES_WITHIN: Duration = Duration::from_secs(2);
 /// For a new base to reach the last member.
 const SPREADS_WITHIN: Duration = Duration::from_millis(500);
 
@@ -52,15 +57,29 @@ type Refusable<T> = Served<std::result::Result<T, MirrorRefusal>>;
 
 impl Leader {
     /// Where in the index the row is to be staged.
+    ///
+    /// The key's range may end before its history, among keys that go on from it with a zero byte. If it has kept versions, the
+    /// source has all those keys in one range. So this one absorbs the next.
     pub(super) async fn place_to_stage(&self, key: &Key, order: Option<Order>) -> Served<Key> {
-        let (usual, padded) = (key.staged_row(order), key.padded_staged_row());
-        self.cx.warm([key, &usual, &padded]).await?;
-        self.cx.with(|replicas, env| {
-            let span = &replicas.serving(key).ok_or_else(|| env.elsewhere(key))?.range().span;
-            let is_padded = order.is_none() && (!span.contains(&usual) || env.store.view().item(&padded)?.is_some());
-            let at = if is_padded { padded } else { usual };
-            if span.contains(&at) { Ok(at) } else { Err(Error::TooManyVersions.into()) }
-        })
+        let (cx, usual, padded) = (&self.cx, key.staged_row(order), key.padded_staged_row());
+        cx.warm([key, &usual, &padded]).await?;
+        let deadline = cx.now() + MERGES_WITHIN;
+        loop {
+            let (at, end) = cx.with(|replicas, env| {
+                let end = replicas.serving(key).ok_or_else(|| env.elsewhere(key))?.range().span.end.clone();
+                let is_padded = order.is_none() && (end <= usual || env.store.view().item(&padded)?.is_some());
+                Served::Ok((if is_padded { &padded } else { &usual }, end))
+            })?;
+            if *at < end {
+                return Ok(at.clone());
+            }
+            if cx.now() >= deadline {
+                return Err(Error::Overloaded(Limit::RangeChange).into());
+            }
+            let absorb = Op::Client(Request::AbsorbRange(end));
+            survive(self.router.call(&Key::default(), Who::Leader, deadline, absorb).await)?;
+            cx.tick().await;
+        }
     }
 
     /// Returns the command, and the blob that goes with it.

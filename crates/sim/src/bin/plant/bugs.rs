@@ -6,10 +6,26 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 72] = [
+pub const BUGS: [Bug; 74] = [
     Bug {
         name: "excused-voter-confirms-an-old-witness",
         edit: ("crates/node/src/recovery/successors.rs", ".filter(|_| has_stayed)", ".filter(|_| has_stayed || true)"),
+    },
+    Bug {
+        name: "copied-order-is-forgotten",
+        edit: (
+            "crates/types/src/stamps.rs",
+            "if order > self.order() {",
+            "if order > self.order() && order < self.last {",
+        ),
+    },
+    Bug {
+        name: "install-passes-over-staged-rows",
+        edit: (
+            "crates/node/src/writes/install.rs",
+            "view.changed_after(&part, after)",
+            "view.changed_after(&part, Stamp(after.0 + (20 << 16)))",
+        ),
     },
     Bug {
         name: "repair-fills-the-index",

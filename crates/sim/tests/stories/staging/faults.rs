@@ -58,6 +58,25 @@ fn a_value_is_staged_though_its_range_ends_between_keys_that_go_on_from_it_with_
 }
 
 #[test]
+fn ranges_that_end_between_a_key_and_its_history_merge_to_take_its_kept_versions() {
+    tell_of_a_copy(Shape::tiny(), |cluster| {
+        let names = ["k\0a", "k\0b", "k\0c"].map(copied);
+        names.iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
+        cluster.eventually("no split", |cluster| {
+            let [first, second, third] = names.each_ref().map(|name| range_of(cluster, name).id);
+            (first != second && second != third).then_some(()).ok_or(String::new())
+        });
+        autosave(cluster, &source("k"), 3);
+        let wanted = source_rows(cluster);
+        // The current value comes first, and keeps the ranges from splitting again.
+        wanted.iter().for_each(|(name, row)| stage(cluster, 1, name, Some(row)));
+        install(cluster, 1);
+        let found = copied_rows(cluster).into_iter().filter(|((own, _), _)| *own == key(&copied("k")));
+        assert_eq!(differences(&wanted, &found.collect()), []);
+    });
+}
+
+#[test]
 fn a_key_has_all_of_a_round_or_none_whenever_its_leader_dies() {
     tell_of_a_copy(Shape::default(), |cluster| {
         for round in 1..8 {
