@@ -189,6 +189,7 @@ fn report_loss(output: &Cluster, Loss { key, kind, row }: Loss) -> Result<()> {
         LossKind::Version => "version",
         LossKind::Staged => "staged",
         LossKind::Delete => "delete",
+        LossKind::Destroyed => "destroy",
     };
     let mut json = serde_json::json!({ "only_at_target": kind, "key": key.name() });
     let mut text = format!("{kind:7} {:?}", key.name());

@@ -87,7 +87,7 @@ pub(crate) struct Changes<'a, T> {
 impl<'a, T: Transport> Changes<'a, T> {
     pub fn new(site: &'a Site<T>, cut: &'a CutView, target: &'a LazyCut<T>, span: Span, since: Option<&Point>) -> Self {
         let listing = match since {
-            Some(point) => Listing::since(site, cut, &span, point),
+            Some(point) => Listing::since(site, cut, [span.clone()], point),
             None => Listing::of(site, cut, [span.clone()]),
         };
         let (has_point, groups) = (since.is_some(), VecDeque::new());

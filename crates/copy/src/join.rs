@@ -1,10 +1,11 @@
 //! Makes a prefix a copy: it writes the plan, locks the prefix, and decides whether the copy may follow its source.
 //!
-//! One rule decides that. A target follows only if it is empty, or has not changed since the two sites were last equal.
+//! One rule decides that. A target follows only if it is empty, or has gained nothing of its own since the two sites were last equal.
 
 use crate::{
     Divergence, Error, Result, Site, Transport,
     listing::has_any,
+    overwrite::list_losses,
     site::plan_point,
     writer::{Claim, Writer},
 };
@@ -96,7 +97,7 @@ pub(crate) async fn join<T: Transport>(
         sites.check_direction()?;
         let step = match sites.own().map(|plan| plan.state) {
             Some(State::Following | State::Diverged(_)) => return Ok(sites),
-            Some(State::Joining { .. }) => prepare_mirror(target, name, &sites.here).await,
+            Some(State::Joining { .. }) => prepare_mirror((source, target), name, &sites).await,
             Some(State::Promoting) => {
                 return Err(Error::Unfit("the target's promotion has not ended; run --promote again"));
             }
@@ -162,15 +163,24 @@ pub(crate) async fn prepare<T: Transport>(target: &Site<T>, name: &str, plan: &N
     Writer::new(target.clone(), target.span(), claim).finish(plan.note.sealed()).await
 }
 
-async fn prepare_mirror<T: Transport>(target: &Site<T>, name: &str, notes: &Notes) -> Result<()> {
-    let mut plan = notes.plan.clone().expect("it is being joined");
+async fn prepare_mirror<T: Transport>((source, target): (&Site<T>, &Site<T>), name: &str, sites: &Sites) -> Result<()> {
+    let (notes, mut plan) = (&sites.here, sites.here.plan.clone().expect("it is being joined"));
     prepare(target, name, &plan).await?;
     let stamps = target.stamps(&target.span()).await?;
     let (state, gives) = match &plan.note.base {
         _ if plan.note.state == (State::Joining { overwrites: true }) => (State::Following, None),
         Some(base) if !has_changed(target, Some(&base.target)).await? => (State::Following, Some(base.source.clone())),
         _ if !has_changed(target, None).await? => (State::Following, None),
-        Some(_) => (State::Diverged(Divergence::TargetChanged), None),
+        Some(_) => {
+            // Both sites may have expired the same keys, or a purge may only have made it forget.
+            let mut has_own = false;
+            let listed = list_losses((source, target), sites, &mut |_| has_own = true).await?;
+            plan.note.source_seen = Some(listed.point);
+            (
+                if listed.has_base && !has_own { State::Following } else { State::Diverged(Divergence::TargetChanged) },
+                None,
+            )
+        }
         None if plan.note.follows_earlier_mirror => (State::Diverged(Divergence::EarlierMirror), None),
         None => (State::Diverged(Divergence::Unrelated), None),
     };

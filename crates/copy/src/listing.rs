@@ -24,9 +24,9 @@ impl<'a, T: Transport> Listing<'a, T> {
     }
 
     /// Those that have changed since the point, and the tombstones.
-    pub fn since(site: &'a Site<T>, cut: &'a CutView, span: &Span, point: &Point) -> Self {
+    pub fn since(site: &'a Site<T>, cut: &'a CutView, spans: impl IntoIterator<Item = Span>, point: &Point) -> Self {
         let select = |(span, stamp)| Selection { span, after: Some(stamp) };
-        Self::selecting(site, cut, point.within(span).into_iter().map(select))
+        Self::selecting(site, cut, spans.into_iter().flat_map(|span| point.within(&span)).map(select))
     }
 
     fn selecting(site: &'a Site<T>, cut: &'a CutView, selections: impl Iterator<Item = Selection>) -> Self {
@@ -157,7 +157,7 @@ pub(crate) async fn has_any<T: Transport>(site: &Site<T>, cut: &CutView, since: 
         Some(point) if !point.precedes(&cut.ranges) || !point.has_tombstones_in(&cut.ranges) => {
             return site.check_settled(cut).map(|()| true);
         }
-        Some(point) => Listing::since(site, cut, &cut.span(), point),
+        Some(point) => Listing::since(site, cut, [cut.span()], point),
         None => Listing::of(site, cut, [cut.span()]),
     };
     while let Some(page) = listing.page().await? {

@@ -207,8 +207,9 @@ impl<T: Transport> Mirror<T> {
         let Shared { source, target, .. } = &self.shared;
         let mut list = async |sites: &Sites| {
             let mut count = 0;
-            let point = list_losses((source, target), sites, &mut |loss| (count, ()) = (count + 1, each(loss))).await?;
-            if count == 0 || gives_up { Ok(point) } else { Err(Error::WouldLose(count)) }
+            let listed =
+                list_losses((source, target), sites, &mut |loss| (count, ()) = (count + 1, each(loss))).await?;
+            if count == 0 || gives_up { Ok(listed.point) } else { Err(Error::WouldLose(count)) }
         };
         let sites = Sites::read(source, target).await?;
         let consent =

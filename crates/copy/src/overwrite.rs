@@ -1,6 +1,11 @@
 //! Lists what only a diverged target has, so that an operator can back it up or give it up.
 
-use crate::{Divergence, Result, Site, Transport, join::Sites, listing::Listing};
+use crate::{
+    Divergence, Result, Site, Transport,
+    join::Sites,
+    listing::{Listing, is_change},
+    site::plan_point,
+};
 use oncekv_api::copy::{Base, Entry, SourceState, State};
 use oncekv_types::{CutView, Key, Point, Row, Span};
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Loss {
     pub key: Key,
     pub kind: LossKind,
-    /// `None` for a delete.
+    /// For a delete or a destroyed version, it is the source's.
     pub row: Option<Row>,
 }
 
@@ -24,116 +29,138 @@ pub enum LossKind {
     Staged,
     /// The source still has the key.
     Delete,
+    /// The source still has the version.
+    Destroyed,
 }
 
-/// Tells of each in turn. Also gives a point of the source from before it was listed.
+/// What a listing has shown besides.
+pub(crate) struct Listed {
+    /// Of the source, from before it was listed.
+    pub point: Point,
+    /// Neither site has lost a write since they were last equal.
+    pub has_base: bool,
+}
+
+/// Tells of each in turn.
 pub(crate) async fn list_losses<T: Transport>(
     (source, target): (&Site<T>, &Site<T>),
     sites: &Sites,
     each: &mut dyn FnMut(Loss),
-) -> Result<Point> {
+) -> Result<Listed> {
     let (theirs, own) = (source.stamps(&source.span()).await?, target.open_cut(&target.span()).await?);
     let state = sites.own().map(|plan| plan.state);
     let is_upgraded = state == Some(State::Diverged(Divergence::EarlierMirror)) || sites.here.earlier_source.is_some();
     // The source has had all that the target had then. Whatever it lacks of that, its own clients have removed.
-    let since = match sites.base() {
+    let base = match sites.base() {
         Some(Base { source: SourceState::Cut(point), target }) => {
-            (point.precedes(&theirs.ranges) && target.precedes(&own.ranges)).then_some((target, point))
+            (point.precedes(&theirs.ranges) && target.precedes(&own.ranges)).then_some((point, target))
         }
         _ => None,
     };
+    let (comparison, span) = (Comparison { source, target, own: &own }, target.span());
     let list = async {
-        let mut listing = match &since {
-            Some((point, _)) => Listing::since(target, &own, &target.span(), point),
-            None => Listing::of(target, &own, [target.span()]),
+        let mut rows = match &base {
+            Some((_, since)) => Listing::since(target, &own, [span.clone()], since),
+            None => Listing::of(target, &own, [span.clone()]),
         };
-        while let Some(mut page) = listing.page().await? {
-            page.retain(|entry| entry.row.is_some() && entry.position.order().is_none_or(|order| !order.is_marker));
-            let theirs =
-                rows_of(source, page.iter().map(|entry| entry.position.installed().client_key()).collect()).await?;
-            page.into_iter().filter_map(|entry| loss(entry, &theirs, is_upgraded)).for_each(&mut *each);
+        while let Some(page) = rows.page().await? {
+            comparison.list_own(page, is_upgraded, each).await?;
         }
-        let mut delete = |key| each(Loss { key, kind: LossKind::Delete, row: None });
-        match &since {
-            Some((point, then)) if !point.has_tombstones_in(&own.ranges) => {
-                list_missing(source, then, (target, &own), &mut delete).await
+        let since = match &base {
+            Some((then, since)) if !since.has_tombstones_in(&own.ranges) => {
+                return comparison.list_missing(vec![span], Some(then), each).await;
             }
+            Some((_, since)) => since,
             // The earlier mirror would have copied such a key again.
-            None if is_upgraded => Ok(()),
-            _ => list_deleted(source, (target, &own), since.as_ref().map(|(point, _)| point), &mut delete).await,
-        }
-    };
-    target.using_cut(&own.cursor, list).await.map(|()| crate::site::plan_point(&theirs))
-}
-
-/// The keys that the source has, and that the target remembers to have deleted.
-async fn list_deleted<T: Transport>(
-    source: &Site<T>,
-    (target, cut): (&Site<T>, &CutView),
-    since: Option<&Point>,
-    each: &mut dyn FnMut(Key),
-) -> Result<()> {
-    let mut listing = Listing::since(target, cut, &target.span(), since.unwrap_or(&Point::default()));
-    while let Some(page) = listing.page().await? {
-        let deleted = page.into_iter().filter(|entry| entry.row.is_none() && !entry.position.is_hidden());
-        let theirs = rows_of(source, deleted.map(|entry| entry.position).collect()).await?;
-        theirs.into_iter().filter(|(_, rows)| current(rows).is_some()).for_each(|(key, _)| each(key));
-    }
-    Ok(())
-}
-
-/// The same, for a target that has forgotten: those that it lacks, though the source has not changed them since they were equal.
-async fn list_missing<T: Transport>(
-    source: &Site<T>,
-    since: &Point,
-    (target, own): (&Site<T>, &CutView),
-    each: &mut dyn FnMut(Key),
-) -> Result<()> {
-    let (span, cut) = (source.span(), source.open_cut(&source.span()).await?);
-    let list = async {
-        let (mut all, mut changed) =
-            (Listing::of(source, &cut, [span.clone()]), Listing::since(source, &cut, &span, since));
-        while let Some(page) = all.page().await? {
-            let mut keys = BTreeSet::from_iter(page.into_iter().map(|it| it.position).filter(|it| !it.is_hidden()));
-            let Some(end) = keys.last().map(Key::successor) else { continue };
-            changed.until(&end).await?.iter().for_each(|entry| _ = keys.remove(&entry.position));
-            let present = Listing::of(target, own, keys.iter().map(Span::only)).until(&Key::END).await?;
-            present.iter().for_each(|entry| _ = keys.remove(&entry.position));
-            keys.into_iter().for_each(&mut *each);
+            None if is_upgraded => return Ok(()),
+            None => &Point::default(),
+        };
+        let (mut changes, then) = (Listing::since(target, &own, [span], since), base.as_ref().map(|(then, _)| then));
+        while let Some(page) = changes.page().await? {
+            let tombstones = page.into_iter().filter(|entry| entry.row.is_none() && is_change(entry));
+            // Without a base, a version that the target lacks may just be new.
+            let spans = tombstones.filter_map(|Entry { position, .. }| match position.is_in_history() {
+                true => then.map(|_| position.client_key().kept_versions()),
+                false => Some(Span::only(&position)),
+            });
+            comparison.list_missing(spans.collect(), then, each).await?;
         }
         Ok(())
     };
-    source.using_cut(&cut.cursor, list).await
+    target.using_cut(&own.cursor, list).await.map(|()| Listed { point: plan_point(&theirs), has_base: base.is_some() })
 }
 
-fn current(rows: &[Row]) -> Option<&Row> {
-    rows.first().filter(|row| row.replaced_unix_ms.is_none())
+struct Comparison<'a, T> {
+    source: &'a Site<T>,
+    target: &'a Site<T>,
+    /// The target's. The source's are brief.
+    own: &'a CutView,
 }
 
-/// Each key's rows, with the current value first.
-async fn rows_of<T: Transport>(site: &Site<T>, keys: BTreeSet<Key>) -> Result<BTreeMap<Key, Vec<Row>>> {
-    let (Some(first), mut rows) = (keys.first(), BTreeMap::<_, Vec<_>>::new()) else { return Ok(BTreeMap::new()) };
-    let mut spans = Vec::from_iter(keys.iter().flat_map(|key| [Span::only(key), key.kept_versions()]));
-    spans.sort_by(|one, other| one.start.cmp(&other.start));
-    let end = spans.last().expect("it has a key").end.clone();
-    let cut: CutView = site.open_cut(&Span { start: first.clone(), end }).await?;
-    for entry in site.using_cut(&cut.cursor, Listing::of(site, &cut, spans).until(&Key::END)).await? {
-        rows.entry(entry.position.client_key()).or_default().extend(entry.row);
+fn has_value(entry: &Entry) -> bool {
+    entry.row.is_some() && entry.position.order().is_none_or(|order| !order.is_marker)
+}
+
+impl<T: Transport> Comparison<'_, T> {
+    /// `None` if there are no spans. They are in key order.
+    async fn cut_of_source(&self, spans: &[Span]) -> Result<Option<CutView>> {
+        let Some((first, last)) = spans.first().zip(spans.last()) else { return Ok(None) };
+        self.source.open_cut(&Span { start: first.start.clone(), end: last.end.clone() }).await.map(Some)
     }
-    Ok(rows)
-}
 
-fn loss(entry: Entry, source: &BTreeMap<Key, Vec<Row>>, is_upgraded: bool) -> Option<Loss> {
-    let (key, own) = (entry.position.installed().client_key(), entry.row?);
-    let theirs = source.get(&key).map_or(&[][..], Vec::as_slice);
-    let is_replaced = current(theirs).is_some_and(|it| it.modified_unix_ms > own.modified_unix_ms);
-    let kind = match entry.position {
-        _ if theirs.iter().any(|it| it.version == own.version || it.first_version == own.first_version) => return None,
-        position if position.is_staged_row() => LossKind::Staged,
-        position if position.is_in_history() => LossKind::Version,
-        // The target is only behind: the earlier mirror would have replaced it next.
-        _ if is_upgraded && entry.is_mirrored && is_replaced => return None,
-        _ => LossKind::Value,
-    };
-    Some(Loss { key, kind, row: Some(own) })
+    /// Those of the target's rows whose values the source has under no row of their keys.
+    async fn list_own(&self, mut page: Vec<Entry>, is_upgraded: bool, each: &mut dyn FnMut(Loss)) -> Result<()> {
+        page.retain(has_value);
+        let keys = BTreeSet::from_iter(page.iter().map(|entry| entry.position.installed().client_key()));
+        let mut spans = Vec::from_iter(keys.iter().flat_map(|key| [Span::only(key), key.kept_versions()]));
+        spans.sort_by(|one, other| one.start.cmp(&other.start));
+        let (Some(cut), mut theirs) = (self.cut_of_source(&spans).await?, BTreeMap::<_, Vec<_>>::new()) else {
+            return Ok(());
+        };
+        for entry in self.source.using_cut(&cut.cursor, Listing::of(self.source, &cut, spans).until(&Key::END)).await? {
+            theirs.entry(entry.position.client_key()).or_default().extend(entry.row);
+        }
+        for Entry { position, row, is_mirrored, .. } in page {
+            let (key, own) = (position.installed().client_key(), row.expect("it has a value"));
+            let mut theirs = theirs.get(&key).into_iter().flatten();
+            let replaces = |it: &Row| it.replaced_unix_ms.is_none() && it.modified_unix_ms > own.modified_unix_ms;
+            let kind = match position {
+                _ if theirs.clone().any(|it| it.version == own.version || it.first_version == own.first_version) => {
+                    continue;
+                }
+                _ if position.is_staged_row() => LossKind::Staged,
+                _ if position.is_in_history() => LossKind::Version,
+                // The target is only behind: the earlier mirror would have replaced it next.
+                _ if is_upgraded && is_mirrored && theirs.any(replaces) => continue,
+                _ => LossKind::Value,
+            };
+            each(Loss { key, kind, row: Some(own) });
+        }
+        Ok(())
+    }
+
+    /// The source's rows in these spans that the target lacks, unless the source has written them `since`.
+    async fn list_missing(&self, spans: Vec<Span>, since: Option<&Point>, each: &mut dyn FnMut(Loss)) -> Result<()> {
+        let Some(cut) = self.cut_of_source(&spans).await? else { return Ok(()) };
+        let list = async {
+            let mut later = since.map(|point| Listing::since(self.source, &cut, spans.clone(), point));
+            let mut all = Listing::of(self.source, &cut, spans);
+            while let Some(page) = all.page().await? {
+                let rows = page.into_iter().filter(|entry| has_value(entry) && is_change(entry));
+                let mut rows = BTreeMap::from_iter(rows.map(|entry| (entry.position, entry.row)));
+                let Some(end) = rows.keys().last().map(Key::successor) else { continue };
+                let mut accounted = Listing::of(self.target, self.own, rows.keys().map(Span::only)).until(&end).await?;
+                if let Some(later) = &mut later {
+                    accounted.extend(later.until(&end).await?);
+                }
+                accounted.iter().for_each(|entry| _ = rows.remove(&entry.position));
+                for (position, row) in rows {
+                    let kind = if position.is_in_history() { LossKind::Destroyed } else { LossKind::Delete };
+                    each(Loss { key: position.client_key(), kind, row });
+                }
+            }
+            Ok(())
+        };
+        self.source.using_cut(&cut.cursor, list).await
+    }
 }

@@ -107,7 +107,7 @@ pub enum Divergence {
     #[error("it has keys, and no record that they came from this source")]
     Unrelated,
     #[n(1)]
-    #[error("it has changed since the two sites were last equal, or has forgotten whether it has")]
+    #[error("it has changed since the two sites were last equal")]
     TargetChanged,
     #[n(2)]
     #[error("the source has been through `recover`, or has gone back to older disks")]

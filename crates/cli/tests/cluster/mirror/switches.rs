@@ -121,6 +121,23 @@ fn the_old_site_follows_at_once_if_all_its_writes_had_left_it() {
 }
 
 #[test]
+fn the_old_site_follows_at_once_if_both_have_only_expired_a_key_and_not_if_it_alone_has_destroyed_a_version() {
+    let [east, west] = sites();
+    east.run("rule set --all --history").text();
+    ["1", "2"].iter().for_each(|text| put(&east, "a", text));
+    east.node(1).send("PUT", &kv("brief"), &[("Oncekv-Expires", "3s")], b"value");
+    mirror_each(&east, &west, &["--once", "--promote"]);
+    until("it has expired", || [&east, &west].iter().all(|site| values(site, ["brief"]) == ["-"]));
+    east.run("purge").text();
+    mirror(&west, &east, "--once").text();
+    assert_equal(&west, &east);
+    mirror(&west, &east, "--promote").text();
+    destroy(&west, "a", 1);
+    mirror(&east, &west, "--once").fails_with("has changed since");
+    assert_eq!(losses(&east, &west, ""), ["destroy a"]);
+}
+
+#[test]
 fn the_sites_switch_back_after_the_first_was_rebuilt() {
     let [east, west, rebuilt] = sites();
     east.run("rule set --all --history").text();
