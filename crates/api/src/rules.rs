@@ -31,7 +31,7 @@ pub struct History {
 pub struct RuleList {
     /// By their prefixes.
     pub rules: BTreeMap<String, Rule>,
-    /// The source of each prefix that is a copy. No rule is carried out there.
+    /// Only with `copies=true`: the source of each prefix that is a copy. No rule is carried out there.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub copies: BTreeMap<String, String>,
 }

@@ -292,7 +292,7 @@ impl Api {
             RestoreRegistries => self.restore_registries(&call, upload).await,
             LastRestore => self.last_restore(call).await,
             NoteRestore => self.note_restore(call, upload).await,
-            ListRules => self.list_rules(&call).await,
+            ListRules => self.list_rules(call).await,
             GetRule => self.get_rule(name).await,
             SetRule => self.set_rule(&call, name, upload).await,
             RemoveRule => self.remove_rule(&call, name).await,

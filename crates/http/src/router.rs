@@ -165,7 +165,7 @@ pub static ROUTES: &[Route] = {
         admin("PUT", "/v1/registries", RestoreRegistries).by(Role::ReadWrite).body(MAX_VALUE_BYTES),
         polled("/v1/last-restore", LastRestore).audited(Some(AuditLevel::All)).with_query(),
         admin("PUT", "/v1/last-restore", NoteRestore).by(Role::ReadWrite).with_query().body(2 << 20),
-        admin("GET", "/v1/rules", ListRules),
+        admin("GET", "/v1/rules", ListRules).with_query(),
         admin("GET", "/v1/rules/", GetRule),
         admin("PUT", "/v1/rules/", SetRule),
         admin("DELETE", "/v1/rules/", RemoveRule),

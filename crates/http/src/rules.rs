@@ -10,9 +10,16 @@ use oncekv_api::{Period, Rule, RuleList};
 use oncekv_gate::Upload;
 
 impl Api {
-    pub(crate) async fn list_rules(&self, call: &Call) -> Result<Reply, Failure> {
-        prefix_in("")?;
-        self.counted_json(call, async || self.rules().await).await
+    pub(crate) async fn list_rules(&self, mut call: Call) -> Result<Reply, Failure> {
+        let wants_copies = call.query.flag("copies")?;
+        call.query.finish()?;
+        // A copy's answer is otherwise its source's.
+        let list = async || {
+            let mut list = self.rules().await?;
+            list.copies.retain(|_, _| wants_copies);
+            Ok(list)
+        };
+        self.counted_json(&call, list).await
     }
 
     pub(crate) async fn get_rule(&self, path: &str) -> Result<Reply, Failure> {

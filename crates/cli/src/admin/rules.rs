@@ -74,7 +74,7 @@ impl Command {
             }
             Self::Show { prefix } => {
                 let RuleList { mut rules, mut copies } =
-                    cluster.client.call_json(Method::GET, "/v1/rules", None::<&()>).await?;
+                    cluster.client.call_json(Method::GET, "/v1/rules?copies=true", None::<&()>).await?;
                 copies.retain(|own, _| own.starts_with(&prefix) || prefix.starts_with(own));
                 let longest = rules.keys().rfind(|own| prefix.starts_with(*own)).cloned();
                 rules.retain(|own, _| own.starts_with(&prefix) || Some(own) == longest.as_ref());

@@ -155,23 +155,29 @@ impl Operator {
         let check_kept = async |step: &str| {
             assert_eq!(list_all(folders, &pair.target).await, had, "erased unasked: by {step}");
         };
-        match pair.catch_up().await {
-            Ok(_) => {
-                assert_eq!(had, promoted, "erased unasked: a target that had changed has followed its source");
-                return client.hit("sites: rejoined with no divergence");
-            }
-            Err(Error::Diverged(why)) => {
-                // A purge makes a site forget its deletes.
-                let may_forget = client.ask(|cluster| cluster.shape.keys == 24).await;
-                assert!(!is_drill || is_written || *has_expiries || may_forget, "false divergence: {why}");
-            }
-            Err(error) => panic!("false divergence: {error}"),
-        }
-        check_kept("a mirror that had diverged").await;
         let (sources, before) = (values(&wanted), values(&promoted));
         // A value that has come back has a new version.
         let is_elsewhere = |key, checksum| sources.iter().chain(&before).any(|it| (it.0, it.2) == (key, checksum));
         let own = Vec::from_iter(values(&had).into_iter().filter(|&(key, _, checksum)| !is_elsewhere(key, checksum)));
+        match pair.catch_up().await {
+            Ok(_) => {
+                let rows = |all: &[Rows]| Vec::from_iter(all.iter().flat_map(Rows::values).flatten().cloned());
+                let (left, still_wanted) = (rows(&had), rows(&wanted));
+                let has_come_back =
+                    |row: &Value| row["checksum"].is_u64() && still_wanted.contains(row) && !left.contains(row);
+                let back = Vec::from_iter(rows(&promoted).into_iter().filter(has_come_back));
+                assert!(
+                    own.is_empty() && back.is_empty(),
+                    "erased unasked: a target has followed, and lost {own:?}, or got {back:?} back"
+                );
+                return client.hit("sites: rejoined with no divergence");
+            }
+            Err(Error::Diverged(why)) => {
+                assert!(!is_drill || is_written || *has_expiries, "false divergence: {why}");
+            }
+            Err(error) => panic!("false divergence: {error}"),
+        }
+        check_kept("a mirror that had diverged").await;
         let listed = RefCell::new(BTreeSet::new());
         let note = |loss: oncekv_copy::Loss| {
             listed.borrow_mut().extend(loss.row.map(|row| (loss.key.name().into_owned(), row.version.to_string())));
