@@ -2,12 +2,11 @@
 
 use ring::digest::{SHA256, digest};
 
-/// From format 6.
 pub fn name(prefix: &str) -> String {
     hex::encode(&digest(&SHA256, prefix.as_bytes()).as_ref()[..16])
 }
 
-/// Before that. Anyone can find a prefix of their own that has the same one.
+/// Before format 6. Anyone can find a prefix of their own that has the same one.
 pub fn old_name(prefix: &str) -> String {
     format!("{:016x}", oncekv_types::checksum(prefix.as_bytes()))
 }

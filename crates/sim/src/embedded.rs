@@ -7,9 +7,7 @@
 use crate::{Cluster, Conditions, Shape, machine::UNIX_MS, ms, secs, us};
 use futures_channel::oneshot;
 use oncekv_service::{Answer, Request, Response, Service};
-use oncekv_types::{
-    Change, Error, Format, Key, Moment, NodeId, NodeInfo, PageSize, Release, Scan, Space, Span, Write, node_key,
-};
+use oncekv_types::{Change, Error, Key, Moment, NodeId, NodeInfo, PageSize, Scan, Space, Span, Write, node_key};
 use std::{
     collections::{BTreeMap, BTreeSet},
     pin::Pin,
@@ -71,18 +69,12 @@ struct Island {
 impl Embedded {
     /// The only node of a new cluster.
     pub fn new() -> Arc<Self> {
-        Self::in_format(Format::NEWEST)
-    }
-
-    /// The same, before an upgrade from this format.
-    pub fn in_format(newest_format: Format) -> Arc<Self> {
         let (errands, inbox) = mpsc::channel::<Errand>();
         thread::spawn(move || {
             let conditions = Conditions { delay: us(2)..us(5), ..Conditions::default() };
             let (disk_time, scheduling_time) = (us(2)..us(5), us(10));
             let mut shape = Shape { nodes: 1, founders: 1, conditions, disk_time, scheduling_time, ..Shape::default() };
             shape.settings.storage.capacity_bytes = 4 << 30;
-            shape.settings.release = Release { newest_format, ..Release::this() };
             let mut cluster = Cluster::new(0, shape);
             cluster.wait_until_healthy();
             cluster.set_clocks_to_the_real_time();
@@ -108,15 +100,6 @@ impl Embedded {
             node
         });
         self.shared.embed(node)
-    }
-
-    /// Restarts every node with this release, and has the cluster move to its format.
-    pub fn finish_upgrade(&self) {
-        self.shared.with(|cluster| {
-            cluster.nodes().for_each(|node| cluster.upgrade(node));
-            cluster.finish_upgrade();
-            cluster.set_clocks_to_the_real_time();
-        });
     }
 
     /// While it is cut off, this node's front ends reach no key and no other node.

@@ -17,7 +17,6 @@ pub struct Format(#[n(0)] pub u16);
 impl Format {
     /// The earliest that a running node can be in. A folder from before is raised to it as its node starts.
     pub const OLDEST: Self = Self::SIXTH;
-    pub const FIFTH: Self = Self(5);
     pub const SIXTH: Self = Self(6);
     pub const SEVENTH: Self = Self(7);
     pub const NEWEST: Self = Self::SEVENTH;

@@ -12,8 +12,8 @@ use oncekv_api::mirror::{Content, Noted, Notes, Plan, Progress, WriteNote};
 use oncekv_gate::{Batch, Start, Upload};
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    Change, Condition, Error, Format, GivenDate, Item, Key, Limit, MAX_VALUE_BYTES, Outcome, Scan, ScanEntry, Space,
-    Span, Value, Write,
+    Change, Condition, Error, GivenDate, Item, Key, Limit, MAX_VALUE_BYTES, Outcome, Scan, ScanEntry, Space, Span,
+    Value, Write,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -60,14 +60,6 @@ async fn plan_named(call: &Call, name: &str) -> Result<Option<(Plan, Noted)>, Er
 }
 
 impl Api {
-    /// The lag is the difference between two nodes' readings. Release 0.5.0 reads the time of day, in which they may differ.
-    fn time_of_notes(&self, call: &Call) -> u64 {
-        match self.gate.format() >= Format::SIXTH {
-            true => self.gate.cluster_time(self.service.now()).0,
-            false => call.arrived.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
-        }
-    }
-
     /// It fails, now or at a later call, unless the prefix's plan has this version.
     pub(super) async fn while_planned(
         &self,
@@ -89,9 +81,7 @@ impl Api {
         let old = note_names::old_name(prefix);
         match plan_named(call, &old).await? {
             Some((plan, _)) if plan.prefix == prefix => Ok(old),
-            _ if self.gate.is_active(Format::SIXTH)? => Ok(note_names::name(prefix)),
-            None => Ok(old),
-            Some(_) => Err(oncekv_access::AccessError::OutsidePrefix.into()),
+            _ => Ok(note_names::name(prefix)),
         }
     }
 
@@ -168,7 +158,7 @@ impl Api {
         let notes =
             notes.chain(plan.map(|(plan, noted)| Ok((Content::Plan(plan), noted)))).collect::<Result<_, Error>>()?;
         let cluster = format!("{:032x}", self.service.cluster_id().unwrap_or_default());
-        Ok(Notes { cluster, now_unix_ms: self.time_of_notes(call), notes, overlapping: Vec::new() })
+        Ok(Notes { cluster, now_unix_ms: self.gate.cluster_time(self.service.now()).0, notes, overlapping: Vec::new() })
     }
 
     /// Release 0.5.0 took plans that name no cluster. Those are passed over.
@@ -224,7 +214,7 @@ impl Api {
         if plan.is_some() && plan != plan_named(&call, &name).await?.map(|(_, noted)| noted.version) {
             return Err(conditions::failed(None));
         }
-        let unix_ms = self.time_of_notes(&call);
+        let unix_ms = self.gate.cluster_time(self.service.now()).0;
         let put = Change::Put {
             value,
             attributes: Default::default(),

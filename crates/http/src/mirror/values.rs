@@ -141,9 +141,6 @@ impl Api {
 
     /// For the delete of a version, if that has a [`Permission`].
     pub(crate) fn mirrored_erasure(&self, call: &Call, key: Key, version: Version) -> Result<Change, Failure> {
-        if self.gate.format() < oncekv_types::Format::SIXTH {
-            return Err(Error::Unavailable.into());
-        }
         let erase =
             |ticket| MirrorChange { item: None, blob: Value::default(), guard: None, ticket, erases: Some(version) };
         Ok(self.tickets(call)?.write(key, erase)?.change)
