@@ -28,12 +28,13 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Large values](large-values.md) | Pieces and a manifest above the core, and collecting them without a clock. **Partly superseded** by [dirty bundles](dirty-bundles.md) |
 | [The Python client](python-client.md) | A binding to the Rust client, and what forks ask of it |
 | [Rules](rules.md) | How leaders know the rules for versions and expiry, and find what is due |
-| [Copying rules](copied-rules.md) | One judge of whole tables, for restores and mirrors |
-| [Replayed histories](replayed-histories.md) | How a restore writes kept versions without harm to their key's value |
+| [Copying rules](copied-rules.md) | One judge of whole tables, for restores and mirrors. **Partly superseded:** a copy now [gets the table whole](restore-as-a-copy.md) |
+| [Replayed histories](replayed-histories.md) | How a restore writes kept versions without harm to their key's value. **Superseded** by the next |
+| [A restore is one round of a copy](restore-as-a-copy.md) | The lock, standbys, and why no two histories are merged |
 | [Passes that settle later](unsettled-passes.md) | A mirror's lag waits for expired keys and for held deletes |
 | [The closing archive](closing-archive.md) | A backup in parts ends with what changed meanwhile |
 | [The time of expiry](time-of-expiry.md) | Expiry follows no leap of the clocks |
-| [Expiry at copies](expiry-at-copies.md) | A mirror's target and a standby go on expiring |
+| [Expiry at copies](expiry-at-copies.md) | A mirror's target and a standby go on expiring. **Superseded** by [the lock](restore-as-a-copy.md#the-lock) |
 | [The caveats of 0.5.0](caveats.md) | What became of each |
 | [The last checks of 0.6.0](last-checks.md) | What has run, and on which commit |
 | [Holders](holders.md) | Several keys share a large value's pieces, so that a copy or a move writes none |
