@@ -2,7 +2,6 @@
 
 use crate::{
     contents::Contents,
-    copy::UNDER_WAY,
     harness::Ran,
     site::{Fault, Site},
     world::World,
@@ -79,10 +78,8 @@ impl World {
             contents: Contents::default(),
             deleted: self.sites[site].deleted.clone(),
         });
-        for moment in &mut moments {
-            *moment = moment.select(prefix, prefix);
-            moment.keys.values_mut().for_each(|history| history.retain(|it| it.name != UNDER_WAY));
-            moment.rules.retain(|_, _| prefix.is_empty());
+        if !prefix.is_empty() {
+            moments.iter_mut().for_each(|moment| *moment = moment.select(prefix, prefix));
         }
         let is_tried = moments.len() > 1 || self.chance(0.3);
         self.shelf[place].contents = if is_tried { self.moment_of(place, moments) } else { moments.remove(0) };
@@ -108,7 +105,7 @@ impl World {
         let restored = Contents::read(empty.cluster.node(1));
         moments
             .into_iter()
-            .rfind(|it| it.is_restored_as(&restored))
+            .rfind(|it| it.timeless() == restored.timeless())
             .unwrap_or_else(|| panic!("the chain restores what its site never held:\n{restored}"))
     }
 }

@@ -2,7 +2,6 @@
 
 use crate::{
     bucket::{self, LIFECYCLE, OBJECTS, VERSIONING},
-    contents::{Contents, Writer},
     harness::until,
     http::{exchange, kv},
     site::Fault,
@@ -37,19 +36,17 @@ impl World {
         let (has_value, version) =
             (contents.value(key).is_some(), contents.history(key).choose(&mut self.random).cloned());
         match (self.pick(&["put", "put", "put", "delete", "move", "destroy"]), version) {
-            ("delete", _) if has_value => self.send(site, format!("delete {key:?}"), "DELETE", &kv(key), &[], ""),
+            ("delete", _) if has_value => {
+                self.send(site, &[key], format!("delete {key:?}"), ("DELETE", &kv(key)), &[], "")
+            }
             // Only one way, so that neither moves nor `--into` bring a value to a key that has had it.
             ("move", _) if has_value && key.chars().last() < to.chars().last() => {
                 let batch = json!({ "move": key, "to": to }).to_string() + "\n";
-                self.send(site, format!("move {key:?} to {to:?}"), "POST", "/v1/batch", &[], &batch);
+                self.send(site, &[key, to], format!("move {key:?} to {to:?}"), ("POST", "/v1/batch"), &[], &batch);
             }
             ("destroy", Some(it)) => {
                 let path = format!("{}?version={}", kv(key), it.etag);
-                self.destroyed.push((key, it.name.clone()));
-                let was_newest = self.sites[site].contents.history(key)[0] == it;
-                self.send(site, format!("destroy {} of {key:?}", it.name), "DELETE", &path, &[], "");
-                let value = self.sites[site].contents.current(key).filter(|_| was_newest);
-                self.brought_back.extend(value.map(|it| (key, it.id.clone())));
+                self.send(site, &[key], format!("destroy {} of {key:?}", it.name), ("DELETE", &path), &[], "");
             }
             _ => self.put(site, key),
         }
@@ -67,7 +64,7 @@ impl World {
         let words = if self.chance(0.004) { MAX_VALUE_BYTES / 5 + 1 } else { self.pick(&[0, 0, 400]) };
         let value = format!("#{}{}", self.puts, " word".repeat(words));
         let what = format!("put {key:?} #{}, {} bytes {headers:?}", self.puts, value.len());
-        self.send(site, what, "PUT", &kv(key), &headers, &value);
+        self.send(site, &[key], what, ("PUT", &kv(key)), &headers, &value);
     }
 
     pub fn change_rule(&mut self, site: usize) {
@@ -80,8 +77,12 @@ impl World {
         ]);
         if self.chance(0.3) && self.sites[site].contents.of_bucket(OBJECTS, setting) != Some(value) {
             self.note(site, format!("S3: {setting} {value}"));
+            if self.sites[site].is_copy(OBJECTS) {
+                assert!(!bucket::set(self.sites[site].cluster.node(1), setting, value), "a copy's bucket is changed");
+                return self.assert_unchanged(site);
+            }
             until("the bucket is changed", || bucket::set(self.sites[site].cluster.node(1), setting, value));
-            self.sites[site].observe(Writer::Client, &Contents::default());
+            self.sites[site].observe();
             return;
         }
         let (prefix, rule) = (self.pick(&PREFIXES), self.pick(&RULES));
@@ -92,7 +93,14 @@ impl World {
 
     pub fn set_rule(&mut self, site: usize, prefix: &str, rule: Option<&str>) {
         let (what, path) = (format!("rule {prefix:?} {}", rule.unwrap_or("removed")), format!("/v1/rules/{prefix}"));
-        self.send(site, what, if rule.is_some() { "PUT" } else { "DELETE" }, &path, &[], rule.unwrap_or(""));
+        self.send(
+            site,
+            &[prefix],
+            what,
+            (if rule.is_some() { "PUT" } else { "DELETE" }, &path),
+            &[],
+            rule.unwrap_or(""),
+        );
     }
 
     pub fn purge(&mut self) {
@@ -103,21 +111,34 @@ impl World {
 
     pub fn assert_unchanged(&mut self, site: usize) {
         let site = &mut self.sites[site];
-        let before = site.observe(Writer::Client, &Contents::default());
+        let before = site.observe();
         assert!(before == site.contents, "{} has changed, from\n{before}", site.name);
     }
 
-    fn send(&mut self, site: usize, what: String, method: &str, path: &str, headers: &[(&str, &str)], body: &str) {
-        self.note(site, what);
+    /// `names` are the keys or the prefix that it changes. It must be refused just if one of them is in a copy.
+    fn send(
+        &mut self,
+        site: usize,
+        names: &[&str],
+        what: String,
+        (method, path): (&str, &str),
+        headers: &[(&str, &str)],
+        body: &str,
+    ) {
+        let is_refused = names.iter().any(|name| self.sites[site].is_copy(name));
+        self.note(site, what + if is_refused { " # At a copy" } else { "" });
         let (id, mut headers, mut is_repeated) = (self.transcript.len().to_string(), headers.to_vec(), false);
         headers.extend((!path.starts_with("/v1/rules")).then_some(("idempotency-key", id.as_str())));
         until("a busy node takes the write", || {
             let answer = exchange(self.sites[site].cluster.port, method, path, &headers, body.as_bytes());
-            let is_done = answer.status < 300 || (is_repeated && answer.status == 404);
-            assert!(is_done || [429, 503, 504].contains(&answer.status), "{}", answer.text());
+            let is_done = match is_refused {
+                true => answer.status == 409 && answer.text().contains("--promote"),
+                false => answer.status < 300 || (is_repeated && answer.status == 404),
+            };
+            assert!(is_done || [429, 503, 504].contains(&answer.status), "{} {}", answer.status, answer.text());
             is_repeated = true;
             is_done
         });
-        self.sites[site].observe(Writer::Client, &Contents::default());
+        if is_refused { self.assert_unchanged(site) } else { _ = self.sites[site].observe() }
     }
 }

@@ -1,4 +1,4 @@
-//! What a site or a backup holds, and who wrote each piece of it.
+//! What a site or a backup holds.
 
 use crate::{
     bucket::{self, LIFECYCLE, OBJECTS, VERSIONING},
@@ -13,29 +13,23 @@ use std::{
     time::Duration,
 };
 
-/// The kind of step in which something appeared at its site. The cluster is never asked.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Writer {
-    Client,
-    Restore,
-    Mirror,
-    /// A copy may take it for the site's own, or not.
-    Either,
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub struct Version {
-    /// A value's first word, or a marker's id. It is the same at every site. A key has it twice only if a value is
-    /// restored over itself under no rule, or beside its kept version.
+    /// A value's first word, or a marker's id. A key has it twice only if a value is restored beside its kept version.
     pub name: String,
     pub is_marker: bool,
-    pub is_current: bool,
     pub etag: String,
     pub id: String,
     pub date: String,
+    pub replaced: Option<String>,
     /// A digest of its bytes, with its content type and attributes.
     pub payload: String,
-    pub writer: Writer,
+}
+
+impl Version {
+    pub fn is_current(&self) -> bool {
+        self.replaced.is_none()
+    }
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -59,19 +53,18 @@ impl Contents {
                 return contents;
             };
             let bytes = &rest.split_off(..=size as usize).unwrap()[..size as usize];
-            let text = |field: &str| line[field].as_str().unwrap().trim_start_matches("null:").to_owned();
+            let text = |field: &str| line[field].as_str().unwrap().to_owned();
             let (id, is_marker) = (text(if line["id"].is_null() { "version" } else { "id" }), line["deleted"] == true);
             let word = String::from_utf8_lossy(bytes.split(|&byte| byte == b' ').next().unwrap());
             let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes);
             contents.keys.entry(text("key")).or_default().push(Version {
-                name: if is_marker { id.clone() } else { word.into() },
+                name: if is_marker { id.trim_start_matches("null:").into() } else { word.into() },
                 is_marker,
-                is_current: line["replaced"].is_null(),
+                replaced: line["replaced"].as_str().map(String::from),
                 etag: text("version"),
                 id,
                 date: text("modified"),
                 payload: format!("{digest:x} {} {}", line["content_type"], line["attributes"]),
-                writer: Writer::Client,
             });
         }
     }
@@ -84,27 +77,36 @@ impl Contents {
         self.keys.iter().flat_map(|(key, history)| history.iter().map(move |it| (key.as_str(), it)))
     }
 
-    pub fn find(&self, key: &str, version: &Version) -> Option<&Version> {
-        self.history(key).iter().filter(|it| it.name == version.name).min_by_key(|it| it.id != version.id)
-    }
-
     pub fn has(&self, key: &str, version: &Version) -> bool {
-        self.find(key, version).is_some()
+        self.history(key).iter().any(|it| it.name == version.name)
     }
 
     pub fn current(&self, key: &str) -> Option<&Version> {
-        self.history(key).first().filter(|it| it.is_current)
+        self.history(key).first().filter(|it| it.is_current())
     }
 
     pub fn value(&self, key: &str) -> Option<&str> {
         self.current(key).map(|it| it.name.as_str())
     }
 
-    /// The keys under `prefix`, with `into` in its place.
+    /// The keys under `prefix`, with `into` in its place, and no rules.
     pub fn select(&self, prefix: &str, into: &str) -> Self {
         let renamed =
             |(key, history): (&String, &Vec<_>)| Some((into.to_owned() + key.strip_prefix(prefix)?, history.clone()));
-        Self { keys: self.keys.iter().filter_map(renamed).collect(), rules: self.rules.clone() }
+        Self { keys: self.keys.iter().filter_map(renamed).collect(), rules: BTreeMap::new() }
+    }
+
+    /// The keys and rules.
+    pub fn within(&self, prefix: &str) -> Self {
+        let rules = self.rules.clone().into_iter().filter(|it| it.0.starts_with(prefix));
+        Self { rules: rules.collect(), ..self.select(prefix, prefix) }
+    }
+
+    /// Without the times at which versions were replaced, which count from the restore unless that is a standby's.
+    pub fn timeless(&self) -> Self {
+        let mut all = self.clone();
+        all.keys.values_mut().flatten().flat_map(|it| &mut it.replaced).for_each(String::clear);
+        all
     }
 
     /// The rule of the key's longest prefix.
@@ -116,36 +118,22 @@ impl Contents {
         self.rules.get(setting).filter(|_| key.starts_with(OBJECTS))?.as_str()
     }
 
-    /// Whether the rules keep only the last value of each period.
-    pub fn thins_versions(&self, key: &str) -> bool {
-        self.rule(key).is_some_and(|(_, rule)| rule["history"]["every"].is_string())
-    }
-
-    /// Whether they keep all.
+    /// Whether the rules keep all of the key's versions.
     pub fn keeps_versions(&self, key: &str) -> bool {
-        let has_history = self.rule(key).is_some_and(|(_, rule)| rule["history"].is_object());
-        self.of_bucket(key, VERSIONING) == Some("Enabled") || (has_history && !self.thins_versions(key))
+        let keeps_all = |rule: &Value| rule["history"].is_object() && rule["history"]["every"].is_null();
+        self.of_bucket(key, VERSIONING) == Some("Enabled") || self.rule(key).is_some_and(|it| keeps_all(it.1))
     }
 
     /// How long the rules let that version of the key live.
     pub fn life(&self, key: &str, version: &Version) -> Duration {
-        let field = if version.is_current { "/expire" } else { "/history/for" };
-        let is_shielded = !version.is_current && self.of_bucket(key, VERSIONING).is_some();
+        let field = if version.is_current() { "/expire" } else { "/history/for" };
+        let is_shielded = !version.is_current() && self.of_bucket(key, VERSIONING).is_some();
         let rule = self.rule(key).filter(|(prefix, _)| !(is_shielded && prefix.is_empty()));
         let time = rule.and_then(|(_, rule)| rule.pointer(field)?.as_str());
-        let days = self.of_bucket(key, LIFECYCLE).filter(|_| !version.is_current).map(|days| format!("{days}d"));
-        let has_own = version.is_current && version.payload.contains("oncekv-expires");
+        let days = self.of_bucket(key, LIFECYCLE).filter(|_| !version.is_current()).map(|days| format!("{days}d"));
+        let has_own = version.is_current() && version.payload.contains("oncekv-expires");
         let times = time.filter(|_| !has_own).into_iter().chain(days.as_deref());
         times.map(|time| humantime::parse_duration(time).unwrap()).min().unwrap_or(Duration::MAX)
-    }
-
-    /// Whether a restore of `self` into an empty cluster may give `other`.
-    pub fn is_restored_as(&self, other: &Self) -> bool {
-        let essence = |(key, it): (&str, &Version)| {
-            let date = (!it.is_marker).then(|| it.date.clone());
-            (key.to_owned(), it.name.clone(), it.is_current, it.payload.clone(), date)
-        };
-        self.versions().map(essence).eq(other.versions().map(essence)) && self.rules == other.rules
     }
 }
 
@@ -154,10 +142,17 @@ impl fmt::Display for Contents {
         for (key, history) in &self.keys {
             write!(out, "    {key:?}:")?;
             for it in history {
-                write!(out, " {}{} ({:?})", if it.is_current { "=" } else { "" }, it.name, it.writer)?;
+                write!(out, " {}{} ({} {})", if it.is_current() { "=" } else { "" }, it.name, it.etag, it.id)?;
             }
             writeln!(out)?;
         }
         self.rules.iter().try_for_each(|(prefix, rule)| writeln!(out, "    rule {prefix:?}: {rule}"))
+    }
+}
+
+impl fmt::Debug for Contents {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.keys.iter().try_for_each(|it| write!(out, "\n    {it:?}"))?;
+        write!(out, "\n    {:?}", self.rules)
     }
 }

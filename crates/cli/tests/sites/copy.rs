@@ -1,68 +1,79 @@
-//! What restores and mirrors both promise, however they end.
+//! What restores and mirrors both promise, however they end, and what a promotion does.
 
-use crate::contents::{Contents, Version};
+use crate::{
+    contents::{Contents, Version},
+    site::Fault,
+    world::World,
+};
 use std::collections::BTreeSet;
 
-/// The marker that an interrupted restore may leave.
-pub const UNDER_WAY: &str = "v0.1";
-
-pub struct Copy<'a> {
-    /// Under the names that its keys get at the target.
-    pub source: &'a Contents,
-    pub before: &'a Contents,
-    pub after: &'a Contents,
-    /// The target's prefix.
-    pub prefix: &'a str,
+/// What the commands since a site's last whole copy may have done, or left for a later one to install.
+#[derive(Default)]
+pub struct Offers {
+    /// Each with the prefix that it is for.
+    states: Vec<(String, Contents)>,
+    /// The key and name of each version that a source has had, or an operator has given up.
+    expendable: BTreeSet<(String, String)>,
 }
 
-impl Copy<'_> {
-    pub fn keys(&self) -> BTreeSet<&str> {
-        let all = [self.source, self.before, self.after].into_iter().flat_map(|it| it.keys.keys());
-        all.map(String::as_str).filter(|key| key.starts_with(self.prefix)).collect()
+impl Offers {
+    pub fn add(&mut self, prefix: &str, state: &Contents) {
+        self.states.push((prefix.into(), state.timeless()));
     }
 
-    pub fn rule_prefixes(&self) -> BTreeSet<&String> {
-        [self.source, self.before, self.after].into_iter().flat_map(|it| it.rules.keys()).collect()
+    pub fn give_up<'a>(&mut self, versions: impl Iterator<Item = (&'a str, &'a Version)>) {
+        self.expendable.extend(versions.map(|(key, it)| (key.into(), it.name.clone())));
     }
 
-    /// The versions that the target had, and has no more.
-    pub fn gone(&self) -> impl Iterator<Item = (&str, &Version)> {
-        self.before.versions().filter(|(key, it)| !self.after.has(key, it) && it.name != UNDER_WAY)
+    /// The prefix is now `state`, and so can't go back to any before.
+    pub fn settle(&mut self, prefix: &str, state: &Contents) {
+        self.states.retain(|it| it.0 != prefix);
+        self.expendable.retain(|it| !it.0.starts_with(prefix));
+        self.add(prefix, state);
     }
 
-    /// Whether a version could go just by being replaced, since no rule would keep it.
-    pub fn may_drop(&self, key: &str, version: &Version) -> bool {
-        version.is_current && !(self.before.keeps_versions(key) && self.after.keeps_versions(key))
+    pub fn is_expendable(&self, key: &str, version: &Version) -> bool {
+        version.is_marker || self.expendable.contains(&(key.into(), version.name.clone()))
     }
 
-    /// The versions that the target had, and whose lives the new rules cut short.
-    pub fn shortened(&self) -> impl Iterator<Item = (&str, &Version)> {
-        let old = self.after.versions().filter(|(key, it)| self.before.has(key, it) && !it.is_marker);
-        old.filter(|(key, it)| self.after.life(key, it) < self.before.life(key, it))
-            .filter(|(key, it)| it.is_current || !self.may_drop(key, self.before.find(key, it).unwrap()))
+    /// Whether the key has a whole history, its own or one that was offered, and has lost nothing unasked.
+    pub fn explain(&self, key: &str, before: &Contents, after: &Contents) -> bool {
+        let history = after.timeless().keys.remove(key).unwrap_or_default();
+        let is_offered = self.states.iter().any(|(prefix, it)| key.starts_with(prefix) && it.history(key) == history);
+        let may_go = |it: &Version| after.has(key, it) || self.is_expendable(key, it);
+        before.history(key) == after.history(key) || (is_offered && before.history(key).iter().all(may_go))
     }
 
-    pub fn check(&self) {
-        let Self { source, before, after, prefix } = self;
-        for key in before.keys.keys().chain(after.keys.keys()).filter(|key| !key.starts_with(prefix)) {
-            assert!(before.history(key) == after.history(key), "{key:?} has changed, outside the prefix");
-        }
-        for (key, version) in after.versions().filter(|it| it.1.name != UNDER_WAY) {
-            let name = &version.name;
-            let twins = after.history(key).iter().filter(|it| it.id == version.id);
-            assert!(twins.count() == 1, "{key:?} has the id of {name} twice");
-            let mut originals =
-                before.history(key).iter().chain(source.history(key)).filter(|it| it.name == *name).peekable();
-            let is_alike = |it: &Version| (&it.payload, &it.date) == (&version.payload, &version.date);
-            assert!(
-                version.is_marker || originals.peek().is_none() || originals.any(is_alike),
-                "{name} of {key:?} is altered"
-            );
+    pub fn check(&self, before: &Contents, after: &Contents) {
+        for key in keys_of([before, after]) {
+            assert!(self.explain(key, before, after), "{key:?} has lost a version, or has a history of no source");
         }
     }
 }
 
-pub fn is_in_order<'a>(some: impl IntoIterator<Item = &'a Version>, among: &[Version]) -> bool {
-    let mut rest = among.iter();
-    some.into_iter().all(|version| rest.any(|it| it.name == version.name))
+pub fn keys_of<const N: usize>(all: [&Contents; N]) -> BTreeSet<&str> {
+    all.into_iter().flat_map(|it| it.keys.keys()).map(String::as_str).collect()
+}
+
+impl World {
+    /// Promotes whatever is a copy at the site, which must then be a state that it was offered, or was in before.
+    pub fn promote(&mut self, site: usize) {
+        for prefix in self.sites[site].copies.clone() {
+            let line = format!("mirror '{prefix}' --to {} --promote --yes", self.sites[site].cluster.endpoint());
+            let fault = self.fault(12);
+            let is_done = self.command(site, &line, fault).ok;
+            let before = self.sites[site].observe();
+            if !is_done && self.sites[site].copies.contains(&prefix) {
+                assert!(self.command(site, &line, Fault::None).ok, "the promotion failed");
+                self.sites[site].observe();
+            }
+            let site = &mut self.sites[site];
+            assert!(!site.copies.contains(&prefix), "it is still a copy");
+            site.offers.check(&before, &site.contents);
+            let keys = |state: &Contents| state.select(&prefix, &prefix).timeless();
+            let is_whole = site.offers.states.iter().any(|it| it.0 == prefix && keys(&it.1) == keys(&site.contents));
+            assert!(is_whole, "the promotion gives a state that no source has had");
+            site.offers.settle(&prefix, &site.contents);
+        }
+    }
 }

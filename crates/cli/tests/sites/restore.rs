@@ -2,8 +2,8 @@
 
 use crate::{
     clients::{GIVEN_DATE, KEYS},
-    contents::{Contents, Version, Writer},
-    copy::{Copy, is_in_order},
+    contents::{Contents, Version},
+    copy::{Offers, keys_of},
     site::Fault,
     world::World,
 };
@@ -13,19 +13,19 @@ use std::collections::BTreeMap;
 /// For each prefix of a site, the backups that it may have noted: the last that was restored, and those that failed since.
 pub type Notes = BTreeMap<String, Vec<Option<usize>>>;
 
-struct Restore {
-    flags: String,
-    has_rules: bool,
+/// A restore that leaves its prefix open to writes, and so may be among other keys.
+struct Restore<'a> {
+    flags: &'a str,
+    prefix: &'a str,
+    /// Under the names that its keys get at the site.
+    source: &'a Contents,
     /// What the backup before stands for, if only changes are given.
-    base: Option<Contents>,
-    /// Keys that have a value in an earlier backup of the chain, or in the last a marker on top that the site lacks.
+    base: Option<&'a Contents>,
+    /// Keys whose deletes the chain may have.
     deleted: Vec<String>,
-    /// Keys that may have come and gone between two archives, so that the later has their deletes.
-    passing: Vec<String>,
-    /// The longer prefixes that have had restores of their own.
-    longer: Vec<String>,
-    may_be_standby: bool,
-    is_standby: bool,
+    before: &'a Contents,
+    after: &'a Contents,
+    offers: &'a Offers,
 }
 
 impl World {
@@ -41,8 +41,10 @@ impl World {
         let next = chain.iter().position(|&it| Some(it) == noted[0]).map_or(0, |place| (place + 1) % chain.len());
         let any = self.random.random_range(0..chain.len());
         let skipped = self.pick(&[next, next, next, next, 0, if self.is_orderly { next } else { any }]);
-        let flags = match self.is_orderly {
-            true => String::from(if skipped == 0 && noted[0].is_some() { "--overwrite" } else { "" }),
+        let is_standby = self.is_orderly || self.chance(if self.sites[site].is_copy(into) { 0.85 } else { 0.25 });
+        let mut flags = match is_standby {
+            _ if self.is_orderly => "--standby".into(),
+            true => format!("--standby {}", self.pick(&["", "", "--overwrite", "--overwrite --yes"])),
             false => [
                 &["", "--overwrite", "--overwrite", "--keep-existing"][..],
                 &["", "", "--partial"],
@@ -53,88 +55,105 @@ impl World {
         };
         let paths = self.paths(&chain[skipped..]);
         let pipe = if skipped + 1 == chain.len() && !paths.ends_with('/') && self.chance(0.3) { "<" } else { "" };
+        let line = |flags: &str| format!("restore {options} {flags} {pipe} {paths}");
 
-        let view = |place: &usize| self.shelf[*place].contents.select(prefix, into);
-        let (source, earlier) = (view(&last), chain[skipped.max(1) - 1..].iter().map(view).collect::<Vec<_>>());
-        let deleted = earlier.iter().flat_map(Contents::versions).filter(|(key, it)| {
-            source.value(key).is_none()
-                && (it.is_current
-                    || (it.is_marker
-                        && source.history(key).first() == Some(it)
-                        && !self.sites[site].contents.has(key, it)))
-        });
-        let with_changes =
-            chain.iter().map(|&it| &self.shelf[it]).filter(|it| it.chain.len() > 1 || it.path.ends_with('/'));
-        let passing = with_changes.flat_map(|it| &it.deleted);
-        let continues = |it: &Option<usize>| flags.contains("--overwrite") && it.is_some_and(|it| chain.contains(&it));
-        let mut restore = Restore {
-            has_rules: options.is_empty() && saved.is_empty(),
-            base: (skipped > 0).then(|| earlier[0].clone()),
-            deleted: deleted.map(|it| it.0.into()).collect(),
-            passing: passing.filter_map(|key| Some(into.to_owned() + key.strip_prefix(prefix)?)).collect(),
-            longer: self.notes[site].keys().filter(|it| it.len() > into.len()).cloned().collect(),
-            may_be_standby: skipped > 0 || noted.iter().any(continues),
-            is_standby: skipped > 0 || (chain.len() > 1 && noted.iter().all(continues)),
-            flags,
-        };
-        let follows = skipped == 0 || noted.iter().flatten().any(|it| chain[skipped - 1..].contains(it));
+        let views = Vec::from_iter(chain.iter().map(|&place| self.shelf[place].contents.select(prefix, into)));
+        let has_rules = options.is_empty() && saved.is_empty();
+        let source = if has_rules { self.shelf[last].contents.clone() } else { views[chain.len() - 1].clone() };
+        let target = &mut self.sites[site];
+        target.offer(into, &source);
+        target.offers.give_up(views.iter().flat_map(Contents::versions));
+        if flags.contains("--yes") {
+            target.offers.give_up(target.contents.versions());
+        } else if is_standby && flags.contains("--overwrite") {
+            let is_saved = |it: &(&str, &Version)| {
+                self.shelf.iter().flat_map(|it| it.contents.versions()).any(|saved| saved.1.name == it.1.name)
+            };
+            target.offers.give_up(target.contents.versions().filter(is_saved));
+        }
+        self.last_copy = [source.clone(), target.contents.clone()];
+        self.notes[site].insert(into.into(), [noted.clone(), vec![Some(last)]].concat());
 
-        let before = self.sites[site].contents.clone();
-        self.last_copy = [source.clone(), before.clone()];
-        let [own_rules, free_rules] = [&[Writer::Client][..], &[Writer::Client, Writer::Mirror, Writer::Either]]
-            .map(|it| self.sites[site].rules_of(it));
-        let mut fault = self.fault(30);
+        let mut fault = self.fault(40);
         if matches!(fault, Fault::KilledAfter(_)) && !self.is_orderly && self.chance(0.4) {
-            self.notes[site].insert(into.into(), [noted, vec![Some(last)]].concat());
-            return self.restore_beside_puts(
-                site,
-                &format!("restore {options} {} {pipe} {paths}", restore.flags),
-                fault,
-                &restore,
-            );
+            return self.restore_beside_puts(site, into, &line(&flags), fault);
         }
         let ran = loop {
-            let ran = self.command(site, &format!("restore {options} {} {pipe} {paths}", restore.flags), fault);
-            let is_cut_short = matches!(std::mem::replace(&mut fault, Fault::None), Fault::KilledAfter(_))
-                || ran.err.contains("the outcome is unknown");
-            if !ran.ok && ran.err.contains("--delete-unlisted") && !restore.has("--delete-unlisted") {
-                restore.flags += " --delete-unlisted";
+            let ran = self.command(site, &line(&flags), fault);
+            let is_cut_short = std::mem::replace(&mut fault, Fault::None) != Fault::None;
+            if !ran.ok && ran.err.contains("--delete-unlisted") && !flags.contains("--delete-unlisted") {
+                flags += " --delete-unlisted";
             } else if ran.ok || !is_cut_short || (!self.is_orderly && self.chance(0.3)) {
                 break ran;
             }
         };
-        self.sites[site].observe(Writer::Restore, &source);
-        let copy = Copy { source: &source, before: &before, after: &self.sites[site].contents, prefix: into };
-        copy.check();
-        assert!(follows || (!ran.ok && before == *copy.after), "it took changes that don't follow the last restore");
-        restore.check_harmless(&copy, &own_rules, ran.ok);
+        assert!(ran.ok || !self.is_orderly, "the restore has failed without cause");
+        let target = &mut self.sites[site];
+        let (before, after) = (&target.observe(), &target.contents);
+        let follows = skipped == 0 || noted.iter().flatten().any(|it| chain[skipped - 1..].contains(it));
+        assert!(follows || (!ran.ok && before == after), "it took changes that don't follow the last restore");
+        if is_standby {
+            target.offers.check(before, after);
+        } else {
+            let deleted = chain.iter().flat_map(|&it| &self.shelf[it].deleted);
+            let restore = Restore {
+                flags: &flags,
+                prefix: into,
+                source: &source,
+                base: skipped.checked_sub(1).map(|place| &views[place]),
+                deleted: (deleted.filter_map(|key| Some(into.to_owned() + key.strip_prefix(prefix)?)))
+                    .chain(views.iter().flat_map(|it| it.keys.keys().cloned()))
+                    .collect(),
+                before,
+                after,
+                offers: &target.offers,
+            };
+            restore.check_harmless();
+            if ran.ok {
+                restore.check_complete();
+            }
+        }
         if ran.ok {
-            restore.check_complete(&copy, &free_rules);
+            assert_eq!(target.is_copy(into), is_standby, "exit 0, but its lock is wrong");
+            if is_standby || (skipped == 0 && *before == Contents::default()) {
+                let after = if has_rules { after.clone() } else { after.select(into, into) };
+                assert_eq!(after.timeless(), source.timeless(), "exit 0, but it differs from the backup");
+                assert!(!self.is_orderly || after == source, "its versions were replaced at other times");
+            }
+            target.offers.settle(into, &target.contents);
+            self.notes[site].insert(into.into(), vec![Some(last)]);
         }
-        assert!(
-            !self.is_orderly || (ran.ok && source.is_restored_as(copy.after)),
-            "the standby differs from its source"
-        );
-        for (key, it) in source.versions().filter(|it| self.is_orderly && !it.1.is_current) {
-            assert_eq!(copy.after.find(key, it).unwrap().id, it.id, "{} of {key:?} has another id", it.name);
-        }
-        self.notes[site]
-            .insert(into.into(), if ran.ok { vec![Some(last)] } else { [noted, vec![Some(last)]].concat() });
+    }
+
+    /// The standby takes over, as planned, and the first site becomes its standby.
+    pub fn take_over(&mut self) {
+        self.back_up();
+        self.restore();
+        self.promote(1 - self.first);
+        self.move_clients();
+        self.notes = Default::default();
     }
 
     /// Clients put some keys while the restore waits at its `fault`.
-    fn restore_beside_puts(&mut self, site: usize, line: &str, fault: Fault, restore: &Restore) {
+    fn restore_beside_puts(&mut self, site: usize, into: &str, line: &str, fault: Fault) {
         self.note(site, format!("oncekv {line} # Waits for three puts, where it would be {fault:?}"));
         let mut running = self.sites[site].spawn(line, fault);
         running.until_ended_or_cut_off();
-        self.sites[site].observe(Writer::Restore, &self.last_copy[0]);
-        let keys = [(); 3].map(|()| self.pick(&KEYS));
+        self.sites[site].observe();
+        let mut keys = [(); 3].map(|()| self.pick(&KEYS)).to_vec();
         keys.iter().for_each(|key| self.put(site, key));
+        keys.retain(|key| !self.sites[site].is_copy(key));
         self.note_outcome(&running.spare());
-        self.last_copy[1] = self.sites[site].observe(Writer::Restore, &self.last_copy[0]);
-        let (before, after) = (&self.last_copy[1], &self.sites[site].contents);
-        for (key, it) in keys.map(|key| (key, before.current(key).unwrap())) {
-            assert!(restore.may_replace(it) || after.value(key) == Some(&it.name), "{key:?} has lost a new value");
+        let target = &mut self.sites[site];
+        self.last_copy[1] = target.observe();
+        let (before, after) = (&self.last_copy[1], &target.contents);
+        target.offers.add(into, before);
+        if line.contains("--yes") {
+            return target.offers.give_up(before.versions());
+        }
+        for (key, it) in keys.into_iter().map(|key| (key, before.current(key).unwrap())) {
+            let may_replace = line.contains("--overwrite") && !line.contains("--standby");
+            assert!(may_replace || after.value(key) == Some(&it.name), "{key:?} has lost a new value");
             assert!(
                 after.has(key, it) || !(before.keeps_versions(key) && after.keeps_versions(key)),
                 "{key:?} has lost a new version"
@@ -143,97 +162,64 @@ impl World {
     }
 }
 
-impl Restore {
+impl Restore<'_> {
     fn has(&self, flag: &str) -> bool {
         self.flags.contains(flag)
     }
 
-    fn may_replace(&self, value: &Version) -> bool {
-        self.has("--overwrite") || (self.base.is_some() && (value.writer != Writer::Client || value.date == GIVEN_DATE))
-    }
-
     /// This holds however the command has ended.
-    fn check_harmless(&self, copy: &Copy, own_rules: &[String], has_succeeded: bool) {
-        let Copy { source, before, after, .. } = copy;
-        for (key, it) in after.versions().filter(|it| !it.1.is_marker) {
-            assert!(before.has(key, it) || source.has(key, it), "{key:?} got {}, which the last backup lacks", it.name);
+    fn check_harmless(&self) {
+        let Self { source, before, after, offers, .. } = self;
+        // Such a key got only a value or a delete, as from a client.
+        for key in keys_of([before, after]).into_iter().filter(|key| !offers.explain(key, before, after)) {
+            assert!(key.starts_with(self.prefix), "{key:?} has changed, outside the prefix");
+            assert!(self.has("--overwrite") || before.current(key).is_none(), "{key:?} has lost its value");
+            match after.current(key) {
+                Some(it) => assert!(
+                    source.current(key).is_some_and(|saved| (&saved.payload, &saved.date) == (&it.payload, &it.date)),
+                    "{key:?} got {}, which is not the backup's value",
+                    it.name
+                ),
+                None => assert!(
+                    source.current(key).is_none()
+                        && (self.deleted.iter().any(|it| it == key) || self.has("--delete-unlisted")),
+                    "{key:?} has lost its value, though the chain has no delete"
+                ),
+            }
+            let mut old = before.history(key).iter();
+            let mut kept = after.history(key).iter().filter(|it| !it.is_current() && !it.is_marker);
+            assert!(kept.all(|it| old.any(|old| old.etag == it.etag)), "two histories of {key:?} are merged");
+            for it in before.history(key).iter().filter(|it| !after.has(key, it)) {
+                let is_dropped = it.is_current() && !(before.keeps_versions(key) && after.keeps_versions(key));
+                assert!(is_dropped, "{} of {key:?} is destroyed", it.name);
+            }
         }
-        for (key, it) in before.versions().filter(|(key, it)| it.is_current && after.value(key) != Some(&it.name)) {
-            // An interrupted restore may have left an old version on top.
-            let is_resumed = it.writer == Writer::Restore && source.has(key, it) && after.has(key, it);
-            assert!(self.may_replace(it) || is_resumed, "{key:?} has lost its value {}, which no flag allows", it.name);
-            let is_named = source.value(key).is_some() || self.deleted.iter().chain(&self.passing).any(|it| it == key);
-            let is_pruned = self.may_be_standby && it.writer != Writer::Client;
-            assert!(
-                is_named || is_pruned || is_resumed || (self.base.is_some() && self.has("--delete-unlisted")),
-                "{key:?} has lost its value, though the chain has neither a value nor a delete"
-            );
-        }
-        for (key, it) in copy.gone() {
-            let is_pruned = self.may_be_standby && it.writer != Writer::Client && !source.has(key, it);
-            let is_under_way = !has_succeeded && source.has(key, it) && it.writer == Writer::Restore;
-            assert!(is_pruned || is_under_way || copy.may_drop(key, it), "{} of {key:?} is destroyed", it.name);
-        }
-        for prefix in copy.rule_prefixes().into_iter().filter(|it| !self.has_rules || own_rules.contains(it)) {
-            let is_new = self.base.as_ref().is_none_or(|base| base.rules.get(prefix) != source.rules.get(prefix));
-            let may_come = self.has_rules && is_new && !before.rules.contains_key(prefix);
-            assert!(
-                may_come || before.rules.get(prefix) == after.rules.get(prefix),
-                "the site's own rule of {prefix:?} is changed"
-            );
-        }
-        for (key, it) in copy.shortened() {
-            let is_own =
-                it.writer == Writer::Client && !source.has(key, it) && !(it.is_current && it.date == GIVEN_DATE);
-            assert!(!is_own, "the site's own {} of {key:?} will go sooner", it.name);
+        for (key, it) in after.versions().filter(|(key, it)| before.history(key).contains(it)) {
+            // A rule of expiry goes by dates here, and the model can't tell which it spares.
+            let is_own = !offers.is_expendable(key, it) && !(it.is_current() && it.date == GIVEN_DATE);
+            assert!(!is_own || after.life(key, it) >= before.life(key, it), "{} of {key:?} will go sooner", it.name);
         }
     }
 
-    /// This holds after exit 0. `free_rules` need not follow the backup's.
-    fn check_complete(&self, copy: &Copy, free_rules: &[String]) {
-        let Copy { source, before, after, .. } = copy;
-        for key in copy.keys() {
-            // Changes don't undo what was done at the standby to a key that they don't name.
-            let is_due = self
-                .base
-                .as_ref()
-                .is_none_or(|base| base.value(key) != source.value(key) || base.value(key) == before.value(key));
-            let is_forced = |it: &Version| self.base.is_some() && it.writer == Writer::Restore;
-            let stays = self.has("--keep-existing") && before.current(key).is_some_and(|it| !is_forced(it));
-            if is_due && !stays && (source.value(key).is_some() || self.deleted.iter().any(|it| it == key)) {
+    /// This holds after exit 0.
+    fn check_complete(&self) {
+        let Self { source, base, before, after, .. } = self;
+        for key in source.keys.keys() {
+            // Changes don't undo what was done to a key that they don't name.
+            let is_due = base.is_none_or(|base| base.value(key) != source.value(key));
+            let stays = self.has("--keep-existing") && before.current(key).is_some();
+            if is_due && !stays {
                 assert_eq!(after.value(key), source.value(key), "exit 0, but the value of {key:?} differs");
             }
-            let value = after.value(key);
-            assert!(
-                value.is_none() || value == before.value(key) || value == source.value(key),
-                "exit 0, but an old version of {key:?} is current"
-            );
-            if !(self.has("--partial") || (self.has("--keep-existing") && before.value(key).is_some())) {
-                for it in
-                    source.history(key).iter().filter(|it| !self.base.as_ref().is_some_and(|base| base.has(key, it)))
-                {
-                    assert!(after.has(key, it), "exit 0, but {key:?} lacks {}", it.name);
-                }
-            }
-            let added = source.history(key).iter().filter(|it| after.has(key, it) && !before.has(key, it));
-            assert!(is_in_order(added, after.history(key)), "the versions of {key:?} are out of order");
-            for it in after.history(key).iter().filter(|it| it.writer == Writer::Restore && !source.has(key, it)) {
-                let is_spared = it.is_current
-                    || it.is_marker
-                    || (!source.keys.contains_key(key) && self.longer.iter().any(|it| key.starts_with(it)));
-                assert!(!self.is_standby || is_spared, "exit 0, but the standby keeps {} of {key:?}", it.name);
+            let is_new = |it: &&Version| !base.is_some_and(|base| base.has(key, it));
+            for it in source.history(key).iter().filter(is_new) {
+                let is_accepted = self.has("--partial") || self.has("--keep-existing");
+                assert!(is_accepted || after.has(key, it), "exit 0, but {key:?} lacks {}", it.name);
             }
         }
-        if self.has_rules && !self.has("--partial") && !self.has("--keep-existing") {
-            for (prefix, rule) in source.rules.iter().filter(|(prefix, _)| !free_rules.contains(prefix)) {
+        if base.is_none() && !self.has("--partial") && !self.has("--keep-existing") {
+            for (prefix, rule) in source.rules.iter().filter(|it| !before.rules.contains_key(it.0)) {
                 assert_eq!(after.rules.get(prefix), Some(rule), "exit 0, but the rule of {prefix:?} differs");
-            }
-            for (key, it) in source.versions().filter(|(key, it)| after.has(key, it) && self.base.is_some()) {
-                assert!(
-                    after.life(key, it) >= source.life(key, it),
-                    "exit 0, but {} of {key:?} will go sooner than at the source",
-                    it.name
-                );
             }
         }
     }

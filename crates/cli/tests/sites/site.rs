@@ -1,15 +1,15 @@
 //! A real cluster behind a relay that can interrupt a command, and the model's record of what it holds.
 
 use crate::{
-    bucket::{LIFECYCLE, VERSIONING},
-    contents::{Contents, Version, Writer},
+    contents::Contents,
+    copy::Offers,
     harness::{Cluster, Ran, until},
     http::exchange,
     relay::{Relay, Verdict},
 };
-use serde_json::{Value, json};
+use serde_json::json;
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     env,
     fs::File,
     net::TcpListener,
@@ -33,14 +33,13 @@ pub struct Site {
     pub cluster: Cluster,
     relay: Relay,
     pub contents: Contents,
-    /// Who last set, changed or removed each prefix's rule.
-    pub rule_writers: BTreeMap<String, Writer>,
-    /// Each prefix's last rule that a mirror has copied, either way.
-    pub shared_rules: BTreeMap<String, Value>,
+    /// The prefixes that it says are copies.
+    pub copies: Vec<String>,
+    pub offers: Offers,
     /// The keys that have ever lost their values.
     pub deleted: BTreeSet<String>,
-    /// The key and name of every version that it has ever had.
-    past: BTreeSet<(String, String)>,
+    /// Every state that it has had.
+    pub past: Vec<Contents>,
 }
 
 impl Site {
@@ -60,51 +59,33 @@ impl Site {
             cluster,
             relay,
             contents: Contents::default(),
-            rule_writers: [].into(),
-            shared_rules: [].into(),
+            copies: Vec::new(),
+            offers: Offers::default(),
             deleted: [].into(),
             past: [].into(),
         }
     }
 
-    pub fn has_had(&self, key: &str, version: &Version) -> bool {
-        self.past.contains(&(key.into(), version.name.clone()))
+    pub fn is_copy(&self, name: &str) -> bool {
+        self.copies.iter().any(|prefix| name.starts_with(prefix))
     }
 
-    /// The prefixes whose rules one of these has last set or removed.
-    pub fn rules_of(&self, writers: &[Writer]) -> Vec<String> {
-        self.rule_writers.iter().filter(|it| writers.contains(it.1)).map(|it| it.0.clone()).collect()
-    }
-
-    /// Reads the site, and puts what is new down to `writer`, which copied from `source`. Gives what it held before.
-    pub fn observe(&mut self, writer: Writer, source: &Contents) -> Contents {
+    /// Reads the site, and gives what it held before.
+    pub fn observe(&mut self) -> Contents {
         let before = std::mem::replace(&mut self.contents, Contents::read(self.cluster.node(1)));
-        for (key, history) in &mut self.contents.keys {
-            for version in history {
-                // A version also gets a new ETag when the one above it is destroyed.
-                let old = before.find(key, version).filter(|old| old.etag == version.etag || !source.has(key, old));
-                version.writer = old.map_or(writer, |old| old.writer);
-                self.past.insert((key.clone(), version.name.clone()));
-            }
-        }
+        let rules = exchange(self.cluster.port, "GET", "/v1/rules", &[], b"").json();
+        self.copies = rules["copies"].as_object().into_iter().flat_map(|it| it.keys().cloned()).collect();
         self.deleted.extend(before.keys.keys().filter(|key| self.contents.value(key).is_none()).cloned());
-        let (old, new) = (&before.rules, &self.contents.rules);
-        let changed = old.keys().chain(new.keys()).filter(|&prefix| old.get(prefix) != new.get(prefix));
-        self.rule_writers.extend(Vec::from_iter(changed.map(|prefix| {
-            // Only a standby remembers a removal, and only of a rule that it has restored.
-            let is_forgotten = !new.contains_key(prefix) && self.rule_writers.get(prefix) != Some(&Writer::Restore);
-            // A copy can't tell that its rule was changed and changed back between two of its runs.
-            let is_back = new.get(prefix).is_some_and(|rule| self.shared_rules.get(prefix) == Some(rule));
-            (
-                prefix.clone(),
-                if writer == Writer::Client && (is_forgotten || is_back) { Writer::Either } else { writer },
-            )
-        })));
-        // A bucket's settings are copied as one.
-        if [VERSIONING, LIFECYCLE].iter().any(|&it| old.get(it) != new.get(it)) {
-            self.rule_writers.extend([VERSIONING, LIFECYCLE].map(|it| (it.into(), writer)));
-        }
+        self.past.push(self.contents.clone());
         before
+    }
+
+    /// A command is about to make the prefix a copy of `source`.
+    pub fn offer(&mut self, prefix: &str, source: &Contents) {
+        if !self.is_copy(prefix) {
+            self.offers.add(prefix, &self.contents);
+        }
+        self.offers.add(prefix, source);
     }
 
     /// Runs a command, with `fault` among its requests to this site. `line` may end in `< FILE` or `> FILE`.

@@ -27,10 +27,6 @@ pub struct World {
     pub folder: TempDir,
     /// Whether the operators follow the manual, and only one kind of copy writes to the second site. Then no command may fail unprovoked.
     pub is_orderly: bool,
-    /// The key and name of each version that a client has destroyed.
-    pub destroyed: Vec<(&'static str, String)>,
-    /// The key and id of each kept version that has become current by that.
-    pub brought_back: Vec<(&'static str, String)>,
     pub transcript: Vec<String>,
     /// What the last copy read, and what its target held before.
     pub last_copy: [Contents; 2],
@@ -49,8 +45,6 @@ impl World {
             shelf: Vec::new(),
             folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
             is_orderly: seed % 6 < 2,
-            destroyed: Vec::new(),
-            brought_back: Vec::new(),
             transcript: Vec::new(),
             last_copy: Default::default(),
         }
@@ -64,14 +58,18 @@ impl World {
             (7, |it| it.change_rule(it.first)),
             (8 * meddles, |it| it.write(1 - it.first)),
             (2 * meddles, |it| it.change_rule(1 - it.first)),
+            (3 * meddles, |it| it.promote(it.first)),
+            (3 * meddles, |it| it.promote(1 - it.first)),
             (1, Self::purge),
             (2 + 10 * restores, Self::back_up),
             (14 * restores, Self::restore),
             (restores * meddles, Self::move_clients),
+            (2 * restores, Self::take_over),
             (10 * mirrors, Self::mirror_once),
             (2 * mirrors, Self::mirror_beside_writes),
             (3 * mirrors, Self::switch),
-            (mirrors * meddles, Self::drill),
+            (2 * mirrors, Self::fail_over),
+            (mirrors, Self::drill),
         ];
         if self.chance(0.6) {
             self.set_rule(0, "", Some(r#"{"history":{}}"#));

@@ -584,20 +584,23 @@ fn a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies() {
             cluster.sleep(secs(5));
             date_ahead(cluster);
             assert_eq!(cluster.http(0, None, http::Request::put("/v1/rules/front-"), r#"{"expire":"1s"}"#).0, 200);
-            assert_eq!(expiry_in_a_copy(cluster, "front-a"), None);
+            assert_eq!(expiries_in_copies(cluster, "front-a"), [None; 2]);
             cluster.stop_servers();
         });
     }
 }
 
-fn expiry_in_a_copy(cluster: &mut Cluster, key: &str) -> Option<u64> {
+/// In an exact copy, which goes by serials, and in a restore among other rules, which goes by dates.
+fn expiries_in_copies(cluster: &mut Cluster, key: &str) -> [Option<u64>; 2] {
     let saved: serde_json::Value = cluster.http(0, None, http::Request::get("/v1/registries"), "").1.parse().unwrap();
-    let rules: oncekv_types::Rules = serde_json::from_value(saved["rules"].clone()).unwrap();
+    let exact: std::collections::BTreeMap<String, oncekv_types::PrefixRules> =
+        serde_json::from_value(saved["rules"].clone()).unwrap();
+    let dated = exact.iter().map(|(prefix, rules)| (prefix.clone(), rules.clone().portable())).collect();
     let Ok(Response::Found { item, .. }) = cluster.get(0, key) else { panic!("{key} has gone") };
-    rules.expiry_unix_ms(&Key::user(key).unwrap(), &item)
+    [exact, dated].map(|rules| oncekv_types::Rules::from(rules).expiry_unix_ms(&Key::user(key).unwrap(), &item))
 }
 
-fn set_a_rule_after_a_leap_has_dated(key: &str, other_keys: usize) {
+fn set_a_rule_after_a_leap_has_dated(key: &str, other_keys: usize, needs_dates: bool) {
     tell(Shape::default(), |cluster| {
         (0..other_keys).for_each(|number| _ = version(cluster.put(0, &format!("front-{number}"), 10)));
         cluster.start_servers();
@@ -609,21 +612,29 @@ fn set_a_rule_after_a_leap_has_dated(key: &str, other_keys: usize) {
         cluster.sleep(secs(5));
         assert_eq!(cluster.http(0, None, http::Request::put("/v1/rules/front-"), r#"{"expire":"1h"}"#).0, 200);
         version(cluster.put(0, "front-later", 10));
-        assert!(expiry_in_a_copy(cluster, "front-later").is_some(), "its copy never expires");
+        let [exact, dated] = expiries_in_copies(cluster, "front-later");
+        assert!(exact.is_some(), "its exact copy never expires");
+        assert_eq!(expiries_in_copies(cluster, key), [None; 2]);
+        assert!(dated.is_some() || !needs_dates, "it never expires by its date");
         cluster.stop_servers();
     });
 }
 
 #[test]
 fn a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix() {
-    set_a_rule_after_a_leap_has_dated("other", 1100);
+    set_a_rule_after_a_leap_has_dated("other", 1100, true);
+}
+
+#[test]
+fn a_rule_holds_in_copies_though_a_leap_has_dated_one_of_its_own_keys() {
+    set_a_rule_after_a_leap_has_dated("front-earlier", 0, false);
 }
 
 /// An open bug: see `journal/bugs/rule-dated-ahead-after-a-leap.md`.
 #[test]
-#[should_panic(expected = "its copy never expires")]
-fn a_rule_holds_in_copies_though_a_leap_has_dated_one_of_its_own_keys() {
-    set_a_rule_after_a_leap_has_dated("front-earlier", 0);
+#[should_panic(expected = "it never expires by its date")]
+fn a_rule_holds_among_another_cluster_s_rules_though_a_leap_has_dated_one_of_its_own_keys() {
+    set_a_rule_after_a_leap_has_dated("front-earlier", 0, true);
 }
 
 #[test]
