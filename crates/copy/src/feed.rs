@@ -8,7 +8,7 @@ use crate::{
     writer::{Claim, Writer},
 };
 use oncekv_api::copy::{
-    Base, Change, CopySettings, Entry, LargeValue, Noted, Notes, Origin, Plan, Seal, SourceState, State,
+    Base, Change, CopySettings, Entry, LargeValue, Noted, Notes, Origin, Plan, Seal, SourceState, State, TurnStep,
 };
 use oncekv_types::{Installing, Key, Order, RangeStamps, Row, Span};
 
@@ -132,8 +132,11 @@ impl<T: Transport> Feed<T> {
     }
 
     /// For keys among others, in a prefix that takes writes. It has no plan, and seals nothing.
+    ///
+    /// It ends any earlier one that shares keys with it. So do a later one and a lock, and its calls then fail.
     pub async fn unlocked(target: &Site<T>) -> Result<Self> {
-        let writer = Writer::new(target.clone(), target.span(), Claim::None);
+        let writer = Writer::new(target.clone(), target.span(), Claim::Turn(target.transport.random()));
+        writer.step_turn(TurnStep::Take).await?;
         writer.settle().await?;
         let first_ranges = target.stamps(&target.span()).await?.ranges;
         Ok(Self { writer, plan: None, round: target.notes().await?.now_unix_ms, first_ranges })
@@ -205,6 +208,11 @@ impl<T: Transport> Feed<T> {
             self.writer.install(&range.span.intersection(span), installing).await?;
         }
         Ok(())
+    }
+
+    /// For an [unlocked](Self::unlocked) one.
+    pub async fn end(&self) -> Result<()> {
+        self.writer.step_turn(TurnStep::End).await
     }
 
     pub async fn drop_staged(&mut self, span: &Span) -> Result<()> {

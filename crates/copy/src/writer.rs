@@ -6,7 +6,7 @@
 use crate::{Chunks, Error, Request, Result, Site, Transport};
 use futures_util::{StreamExt, TryStreamExt, lock::Mutex, stream};
 use http::Method;
-use oncekv_api::copy::{Change, LargeValue, MAX_BYTES, MAX_ROWS, Notes, Records, StageLarge, Staged, State};
+use oncekv_api::copy::{Change, LargeValue, MAX_BYTES, MAX_ROWS, Notes, Records, StageLarge, Staged, State, TurnStep};
 use oncekv_types::{
     Content, Install, Installed, Installing, Key, MirrorRefusal, Order, Point, RangeStamps, Row, Span, Stage, Stamp,
 };
@@ -29,8 +29,8 @@ const RANGES_AGE: Duration = Duration::from_secs(10);
 /// What gives a writer its right.
 #[derive(Clone, Copy)]
 pub(crate) enum Claim {
-    /// It only adds keys, among others.
-    None,
+    /// It only adds keys, among others. No note says whether it has this turn.
+    Turn(u64),
     Plan {
         generation: u64,
         state: State,
@@ -45,8 +45,7 @@ pub(crate) enum Claim {
 impl Claim {
     pub fn holds(self, notes: &Notes) -> bool {
         match (self, notes.plan()) {
-            (Self::None, _) => true,
-            (_, None) => false,
+            (Self::Turn(_), _) | (_, None) => false,
             (Self::Plan { generation, state }, Some(plan)) => (plan.generation, plan.state) == (generation, state),
             (Self::Part { generation, number, process }, Some(plan)) => {
                 let is_running = matches!(plan.state, State::Following | State::Diverged(_)) && plan.eras == notes.eras;
@@ -117,6 +116,17 @@ impl<T: Transport> Writer<T> {
         Ok(())
     }
 
+    pub async fn step_turn(&self, step: TurnStep) -> Result<()> {
+        let Claim::Turn(id) = self.claim else { return Ok(()) };
+        let turn = Change::Turn { prefix: self.span.start.name().into(), id, step };
+        match self.site.change(&self.span.start, &turn).await? || step == TurnStep::End {
+            true => Ok(()),
+            false => {
+                Err(Error::Unfit("another restore, or a mirror, has begun on these keys; run this again after it"))
+            }
+        }
+    }
+
     /// Any but the one that has been `refused`.
     async fn ticket(&self, refused: Option<&Arc<Ticket>>) -> Result<Arc<Ticket>> {
         let mut own = self.ticket.lock().await;
@@ -124,8 +134,10 @@ impl<T: Transport> Writer<T> {
             return Ok(own.insert(ticket).clone());
         }
         let ranges = self.site.stamps(&self.span).await?.ranges;
-        if !matches!(self.claim, Claim::None) && !self.claim.holds(&self.site.notes().await?) {
-            return Err(Error::Overtaken);
+        match self.claim {
+            Claim::Turn(_) => self.step_turn(TurnStep::Check).await?,
+            claim if claim.holds(&self.site.notes().await?) => {}
+            _ => return Err(Error::Overtaken),
         }
         Ok(own.insert(Ticket { ranges, taken_at: self.site.transport.now() }.into()).clone())
     }

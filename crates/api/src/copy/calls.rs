@@ -65,6 +65,29 @@ pub enum Change {
     /// The same. It answers with the key at which to go on.
     #[n(2)]
     Fence(#[n(0)] Span),
+    /// A restore among other keys has a *turn* at its prefix, so that no two touch each other's staged rows. It answers with whether
+    /// this one has that afterwards.
+    #[n(3)]
+    Turn {
+        #[n(0)]
+        prefix: String,
+        #[n(1)]
+        id: u64,
+        #[n(2)]
+        step: TurnStep,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode, CborLen)]
+#[cbor(index_only)]
+pub enum TurnStep {
+    /// Ends each turn that shares keys with it, as a lock does. Nobody gets one that shares any with a copy.
+    #[n(0)]
+    Take,
+    #[n(1)]
+    Check,
+    #[n(2)]
+    End,
 }
 
 #[derive(Clone, Debug, Encode, Decode, CborLen)]

@@ -55,8 +55,8 @@ pub fn restore(job: &Job, note: Option<&mut Note>) -> Result<Report> {
     };
     let mut among = Among { job, existing, staging, kept: listing::Writer::new()?.into() };
     let restored = job.each_place(|place| Ok(among.restore_values(place)? + among.delete_all(place)?));
-    if let Some((feed, _)) = among.staging.as_mut().filter(|_| restored.is_err()) {
-        let _or_the_next_attempt_does = drop_staged(job, feed);
+    if let Some((feed, _)) = &mut among.staging {
+        let _or_the_next_attempt_does = (restored.is_err().then(|| drop_staged(job, feed)), wait(feed.end()));
     }
     let (mut totals, left_out) = (restored?, among.count_missing()?);
     totals.versions = totals.versions.saturating_sub(left_out);

@@ -21,7 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use oncekv_api::{RegistriesRestored, copy::MAX_ROWS};
 use oncekv_command::transfer::Totals;
-use oncekv_copy::{Feed, Site, StagedRow, Standing, Unsealed, promote};
+use oncekv_copy::{Error, Feed, Site, StagedRow, Standing, Unsealed, promote};
 use oncekv_types::{Key, Row, Span};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Mutex};
@@ -55,14 +55,18 @@ pub fn restore(job: &Job, copy_of: Option<&str>) -> Result<Option<Report>> {
     // A client may have written just before the lock.
     let has_written =
         standing != before || standing == Standing::Other || standing == (Standing::Standby { mark: None });
-    let may_go_on = if has_written { may_follow(job, &standing, Some(&feed)) } else { Ok(true) };
+    // What an unfinished restore has left is not known before the lock.
+    let may_go_on =
+        if has_written || !job.options.standby { may_follow(job, &standing, Some(&feed)) } else { Ok(true) };
     let filled = match may_go_on {
         Ok(true) => fill(job, site, &mut feed, continued(job, &standing), follows_rules, &mut registries).map(Some),
         Ok(false) => Ok(None),
         Err(refusal) if !was_standby => return persist(|| promote(site, Unsealed::Drop)).and(Err(refusal)),
         Err(refusal) => Err(refusal),
     };
-    if job.options.standby {
+    // The lock is another command's then.
+    let is_overtaken = |error: &anyhow::Error| error.chain().any(|it| it.downcast_ref() == Some(&Error::Overtaken));
+    if job.options.standby || filled.as_ref().is_err_and(is_overtaken) {
         return filled;
     }
     let promoted = persist(|| promote(site, Unsealed::Drop));
@@ -92,7 +96,6 @@ fn may_begin(job: &Job, standing: &Standing, copy_of: Option<&str>) -> Result<bo
             bail!("this prefix is a standby; give --standby, or have it take over with `oncekv mirror --promote`")
         }
         Standing::Standby { .. } => Ok(true),
-        Standing::Unchanged { .. } if job.options.keep_existing && is_whole => Ok(false),
         Standing::Unchanged { .. } | Standing::Empty | Standing::Other => may_follow(job, standing, None),
     }
 }
@@ -100,7 +103,8 @@ fn may_begin(job: &Job, standing: &Standing, copy_of: Option<&str>) -> Result<bo
 /// Whether the prefix may lose all that the chain's last backup lacks. For a standby, it fails instead of saying no.
 fn may_follow(job: &Job, standing: &Standing, feed: Option<&Feed<Http>>) -> Result<bool> {
     let (is_whole, first) = (job.chain.begins_with_full_backup(), &job.chain.backups()[0].name);
-    if continued(job, standing).is_some() || (is_whole && *standing == Standing::Empty) {
+    let keeps_values = job.options.keep_existing && is_whole;
+    if (continued(job, standing).is_some() && !keeps_values) || (is_whole && *standing == Standing::Empty) {
         return Ok(true);
     }
     if job.options.standby {

@@ -181,6 +181,58 @@ fn a_key_that_a_client_writes_while_its_versions_are_staged_keeps_its_own_histor
 }
 
 #[test]
+fn a_restore_among_other_keys_fails_if_another_has_dropped_its_staged_rows() {
+    let [source] = sites();
+    put(&source, "a/1 b/1", "1");
+    let backup = back_up(&source, "1.tar");
+    // The first goes among other keys, the second locks an empty prefix, and the third shares no key.
+    for (other, is_whole) in [("", false), ("--prefix b/", false), ("--prefix b/ --into c/", true)] {
+        let (relay, target) = Relay::with_cluster();
+        put(&target, "own a/own c/own", "1");
+        let (options, count) = (if is_whole { "--prefix a/" } else { "" }, AtomicUsize::new(0));
+        let direct = format!("restore {backup} {other} --endpoint http://127.0.0.1:{}", target.port);
+        let direct = std::sync::Mutex::new(target.command(&direct));
+        relay.set(move |line| {
+            // After it has looked its keys up, it stages them in a request each.
+            count.fetch_or(line.contains("start=a").into(), Relaxed);
+            let is_write = count.load(Relaxed) % 2 == 1 && line.contains("/v1/copy/write");
+            if is_write && count.fetch_add(2, Relaxed) == if is_whole { 3 } else { 5 } {
+                assert!(direct.lock().unwrap().status().unwrap().success());
+            }
+            Verdict::Pass
+        });
+        let ran = target.run(&format!("restore {backup} {options}"));
+        if !is_whole {
+            ran.fails_with("another restore");
+            target.run(&format!("restore {backup}")).text();
+        }
+        assert_eq!(ran.ok, is_whole, "{}", ran.err);
+        assert_eq!(history(&target.node(1), "a/"), ["a/1=1", "a/own=1"]);
+    }
+}
+
+#[test]
+fn a_prefix_that_a_killed_restore_has_left_locked_keeps_its_keys_beside_another_chain() {
+    let [source, other] = sites();
+    put(&source, "a b", "1");
+    put(&other, "a c", "other");
+    let monday = back_up(&source, "1.tar");
+    let (tuesday, unrelated) = (back_up(&source, "2.tar --since 1.tar"), back_up(&other, "1.tar"));
+    let (relay, target) = Relay::with_cluster();
+    for requests in 1.. {
+        let into = format!("--into {requests}/");
+        target.run(&format!("restore {monday} {into}")).text();
+        let has_ended = kill_after(&relay, &target, &format!("restore {tuesday} {into}"), requests);
+        target.run(&format!("restore {unrelated} {into} --keep-existing")).text();
+        let wanted = ["a=1", "b=1", "c=other"].map(|it| format!("{requests}/{it}"));
+        assert_eq!(history(&target.node(1), &format!("{requests}/")), wanted);
+        if has_ended {
+            break;
+        }
+    }
+}
+
+#[test]
 fn a_value_that_a_client_writes_just_before_the_lock_stays() {
     let [source] = sites();
     put(&source, "a b", "1");

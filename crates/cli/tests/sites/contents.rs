@@ -54,7 +54,8 @@ impl Contents {
             };
             let bytes = &rest.split_off(..=size as usize).unwrap()[..size as usize];
             let text = |field: &str| line[field].as_str().unwrap().to_owned();
-            let (id, is_marker) = (text(if line["id"].is_null() { "version" } else { "id" }), line["deleted"] == true);
+            let id = if line["id"].is_null() { format!("null:{}", text("version")) } else { text("id") };
+            let is_marker = line["deleted"] == true;
             let word = String::from_utf8_lossy(bytes.split(|&byte| byte == b' ').next().unwrap());
             let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes);
             contents.keys.entry(text("key")).or_default().push(Version {

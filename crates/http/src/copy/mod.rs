@@ -3,6 +3,7 @@
 mod notes;
 mod read;
 mod settings;
+mod turns;
 mod write;
 
 pub(crate) use notes::WhilePlanned;

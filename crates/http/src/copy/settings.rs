@@ -36,6 +36,7 @@ impl Api {
         let (prefix, through) = self.admit_to_copy(&mut call).await?;
         let Lock { source } = self.read_json(&call, upload).await?;
         self.access.lock_copy(&*through, &prefix, &source).await?;
+        super::turns::end_turns(&call, &prefix).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 

@@ -85,6 +85,7 @@ impl Api {
             Change::Stage => self.stage_rows(call, body).await?,
             Change::Install(step) => Records::of(&install(call, *step).await?),
             Change::Fence(span) => Records::of(&fence(call, span).await?),
+            Change::Turn { prefix, id, step } => Records::of(&self.step_turn(call, prefix, id, step).await?),
         }))
     }
 
