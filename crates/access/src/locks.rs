@@ -3,7 +3,11 @@
 //! Invariant: only these calls change the rules within a copy. Once it is unlocked, its keys have the rules that they had at the
 //! source, whatever shorter prefixes say here, and every later rule has a greater serial than any of its values.
 
-use crate::{Access, AccessError, Records, barrier::pass_ranges};
+use crate::{
+    Access, AccessError, Grant, Records, Role,
+    barrier::pass_ranges,
+    rules::{MAX_TABLE_BYTES, table_bytes},
+};
 use oncekv_service::{Request, Service};
 use oncekv_types::{CopyLock, Error, Key, PrefixRules, Space, Span};
 use std::{collections::BTreeMap, num::NonZeroU64};
@@ -37,7 +41,13 @@ impl Access {
     }
 
     /// Returns once every write that a client has sent there is decided, and no later one can apply.
-    pub async fn lock_copy(&self, through: &dyn Service, prefix: &str, source: &str) -> Result<(), AccessError> {
+    pub async fn lock_copy(
+        &self,
+        through: &dyn Service,
+        grant: &Grant,
+        prefix: &str,
+        source: &str,
+    ) -> Result<(), AccessError> {
         if source.len() > MAX_SOURCE_BYTES {
             return Err(AccessError::Invalid("the name of a copy's source is at most 512 bytes"));
         }
@@ -49,7 +59,7 @@ impl Access {
             table.entry(prefix.into()).or_default().copy.get_or_insert_default().source = source.into();
             Ok(())
         };
-        self.write_table(through, lock).await?;
+        self.write_table(through, |table| within_share(grant, table, lock)).await?;
         self.spread_rules(prefix).await?;
         // A write may have been proposed behind the note, before that was applied.
         Ok(pass_ranges(&*self.service, Span::prefix(Key::new(Space::User, prefix)), Request::FenceMirrors).await?)
@@ -59,6 +69,7 @@ impl Access {
     pub async fn copy_rules(
         &self,
         through: &dyn Service,
+        grant: &Grant,
         prefix: &str,
         rules: &CopiedRules,
     ) -> Result<(), AccessError> {
@@ -67,7 +78,8 @@ impl Access {
             return Err(AccessError::Invalid("a rule is malformed, or lies outside the prefix"));
         }
         let offset = rules.serial_floor.saturating_sub(self.rules.serial().await?).min(MAX_OFFSET);
-        self.write_table(through, |table| replace(table, prefix, rules, offset)).await
+        self.write_table(through, |table| within_share(grant, table, |table| replace(table, prefix, rules, offset)))
+            .await
     }
 
     /// Returns once every leader takes writes there, under the source's rules.
@@ -97,6 +109,18 @@ impl Access {
             false => Ok(()),
         }
     }
+}
+
+/// Owners must leave admins room for their rules.
+fn within_share(
+    grant: &Grant,
+    table: &mut Table,
+    edit: impl Fn(&mut Table) -> Result<(), AccessError>,
+) -> Result<(), AccessError> {
+    let most_bytes = table_bytes(table).max(MAX_TABLE_BYTES / 2);
+    edit(table)?;
+    let fits = grant.require(Role::Admin).is_ok() || table_bytes(table) <= most_bytes;
+    fits.then_some(()).ok_or(AccessError::Invalid("only an admin key's copy may take a cluster's rules past 1 MiB"))
 }
 
 /// The source of each, by its prefix.

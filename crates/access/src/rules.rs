@@ -16,7 +16,7 @@ use std::{
 use tokio::time::timeout;
 
 /// Every node parses all of them at each change.
-const MAX_TABLE_BYTES: usize = 2 << 20;
+pub(crate) const MAX_TABLE_BYTES: usize = 2 << 20;
 
 /// Only a wrong clock or an inherited date puts a value further ahead, and it may be under any prefix.
 const FAR_AHEAD_MS: u64 = 10_000;
@@ -46,8 +46,11 @@ fn tidy(table: &mut Records<PrefixRules>) -> Result<(), AccessError> {
     if table.keys().any(|prefix| prefix.len() > MAX_KEY_BYTES) {
         return Err(AccessError::Invalid("a prefix is at most 1,024 bytes"));
     }
-    let fits = serde_json::to_vec(table).expect("records have text keys").len() <= MAX_TABLE_BYTES;
-    fits.then_some(()).ok_or(TOO_MUCH)
+    (table_bytes(table) <= MAX_TABLE_BYTES).then_some(()).ok_or(TOO_MUCH)
+}
+
+pub(crate) fn table_bytes(table: &Records<PrefixRules>) -> usize {
+    serde_json::to_vec(table).expect("records have text keys").len()
 }
 
 impl Access {

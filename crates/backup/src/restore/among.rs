@@ -12,9 +12,9 @@ use super::{
     settings,
 };
 use crate::{
-    archive::Value,
+    archive::{Saved, Value},
     chain::Place,
-    listing::{self, Line},
+    listing::{self, Line, Lookup, is_among_versions},
     site::Http,
     threads::{retrying_as, wait},
 };
@@ -104,9 +104,10 @@ impl Among<'_> {
         // Otherwise a later backup may have more of a key's rows.
         let feed = self.staging.as_ref().map(|(feed, _)| feed).filter(|_| is_last || !job.has_versions);
         let mut rest = feed.map(|feed| (feed, job.names.span(job.chain.span(place))));
+        let mut marked = Marked::new(job, place);
         rows::each_batch(job, place, |batch| {
             let open = rows::first_open(&batch);
-            self.restore_batch(place, batch, &mut puts)?;
+            self.restore_batch(place, batch, &mut puts, &mut marked)?;
             if let Some((feed, rest)) = rest.as_mut().filter(|(_, rest)| rest.start < open) {
                 let done = Span { start: std::mem::replace(&mut rest.start, open.clone()), end: open };
                 persist(|| feed.install_absent(&done))?;
@@ -114,10 +115,10 @@ impl Among<'_> {
             Ok(())
         })?;
         rest.iter().try_for_each(|(feed, rest)| persist(|| feed.install_absent(rest)))?;
-        wait(puts.finish())
+        Ok(wait(puts.finish())? + as_deletes(wait(marked.deletes.finish())?))
     }
 
-    fn restore_batch(&self, place: Place, batch: Batch, puts: &mut Uploads) -> Result<()> {
+    fn restore_batch(&self, place: Place, batch: Batch, puts: &mut Uploads, marked: &mut Marked) -> Result<()> {
         let (job, mut staged) = (self.job, Vec::new());
         let present = match self.staging {
             Some(_) => self.look_up(Vec::from_iter(batch.iter().map(|(saved, _)| &*saved.key)))?,
@@ -127,6 +128,11 @@ impl Among<'_> {
         for (saved, value) in batch {
             let (records, size) = (present.get(&saved.key), value.size());
             let is_value = |record: &Record| record.order.is_none() && record.version == saved.version;
+            let may_have_value = self.staging.is_none() || records.into_iter().flatten().any(|it| it.order.is_none());
+            if marked.is_delete(job, &saved)? && may_have_value {
+                let delete = delete(job.client.clone(), saved.key.clone(), self.existing);
+                wait(marked.deletes.start(saved.key.clone(), 0, delete))?;
+            }
             match (&self.staging, value) {
                 (Some((_, maker)), value) if records.is_none() => {
                     rows::count(&mut puts.meter, &saved, size);
@@ -213,7 +219,41 @@ impl Among<'_> {
         } else {
             job.chain.each_deleted(place, |key| job.names.key(&key).map_or(Ok(()), |key| start(key.name().into())))?;
         }
-        let deletes = wait(deletes.finish())?;
-        Ok(Totals { deleted: deletes.keys, skipped: deletes.skipped, ..Totals::default() })
+        wait(deletes.finish()).map(as_deletes)
+    }
+}
+
+fn as_deletes(totals: Totals) -> Totals {
+    Totals { deleted: totals.keys, skipped: totals.skipped, ..Totals::default() }
+}
+
+/// A full backup lists no deletes, but has a marker on top of some keys.
+struct Marked<'a> {
+    is_full: bool,
+    /// The keys that have had a row, and may have more.
+    open: Vec<String>,
+    /// What later backups make of them.
+    later: Option<Lookup<'a>>,
+    deletes: Uploads,
+}
+
+impl<'a> Marked<'a> {
+    fn new(job: &'a Job, place: Place) -> Self {
+        let is_full = place.backup == 0 && job.chain.begins_with_full_backup();
+        let later = (is_full && job.chain.backups().len() > 1).then(|| Lookup::new(job.chain.lines_from(place)));
+        Self { is_full, open: Vec::new(), later, deletes: Uploads::new(job.meter.sibling()) }
+    }
+
+    /// For each of the archive's rows, in order.
+    fn is_delete(&mut self, job: &Job, saved: &Saved) -> Result<bool> {
+        self.open.retain(|key| is_among_versions(&saved.key, key));
+        if !self.is_full || self.open.contains(&saved.key) {
+            return Ok(false);
+        }
+        self.open.push(saved.key.clone());
+        let (true, Some(later)) = (saved.lineage.is_marker, &mut self.later) else {
+            return Ok(saved.lineage.is_marker);
+        };
+        Ok(later.line_of(&job.names.original(&saved.key))?.is_none_or(|line| line.version.is_none()))
     }
 }

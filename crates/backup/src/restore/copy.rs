@@ -85,18 +85,18 @@ fn continued(job: &Job, standing: &Standing) -> Option<Mark> {
 }
 
 fn may_begin(job: &Job, standing: &Standing, copy_of: Option<&str>) -> Result<bool> {
-    let is_whole = job.chain.begins_with_full_backup();
     match standing {
         Standing::Mirrored => bail!("this prefix is a mirror's target; end that with `oncekv mirror --promote` first"),
         _ if copy_of.is_some_and(|source| ![BACKUPS, UNFINISHED].contains(&source)) => {
             bail!("this prefix is a copy, which takes no writes; run `oncekv mirror --promote` first")
         }
         _ if job.options.standby => may_follow(job, standing, None),
-        Standing::Standby { .. } if copy_of == Some(BACKUPS) => {
+        _ if copy_of == Some(BACKUPS) => {
             bail!("this prefix is a standby; give --standby, or have it take over with `oncekv mirror --promote`")
         }
-        Standing::Standby { .. } => Ok(true),
-        Standing::Unchanged { .. } | Standing::Empty | Standing::Other => may_follow(job, standing, None),
+        // It must at least be unlocked.
+        _ if copy_of.is_some() => Ok(true),
+        _ => may_follow(job, standing, None),
     }
 }
 
@@ -152,6 +152,8 @@ fn fill(
     let staged = job.each_place(|place| stage_values(job, feed, &maker, place, &unread));
     let report = staged.and_then(|totals| {
         let (deleted, destroyed) = remove_others(job, feed)?;
+        // Otherwise its losses have been named, and most rows have only made way for their equals.
+        let destroyed = if earlier.is_some() { destroyed } else { 0 };
         Ok(Report { totals: Totals { deleted, ..totals }, destroyed, registries: registries.clone() })
     });
     let mark = match &report {

@@ -121,3 +121,22 @@ fn a_copy_within_a_bucket_stays_locked_while_the_bucket_s_versioning_is_not_its_
     assert_eq!(node.send("PUT", "/v1/registries", &[], own.to_string().as_bytes()).status, 200);
     assert_eq!(unlock(node, "docs/ada/").status, 204);
 }
+
+#[test]
+fn an_owner_s_copy_leaves_admins_room_for_their_rules() {
+    let (cluster, admin_file) = Cluster::secured("--nodes 1");
+    let made =
+        cluster.run(&format!("key create eve --role owner --prefix eve/ --json --token-file {admin_file}")).json();
+    let [owner, admin] =
+        [made["token"].as_str().unwrap(), cluster.read(&admin_file).trim()].map(|it| format!("Bearer {it}"));
+    let put = |key: &str, rest: &str, body: Value| {
+        let (path, body) = (format!("/v1/copy{rest}?prefix=eve/"), body.to_string());
+        exchange(cluster.port, "PUT", &path, &[("authorization", key)], body.as_bytes()).status
+    };
+    assert_eq!(put(&owner, "", json!({ "source": "east" })), 204);
+    for (key, count, status) in [(&owner, 900, 204), (&owner, 1500, 400), (&admin, 1500, 204), (&owner, 1400, 204)] {
+        let rules = serde_json::Map::from_iter((0..count).map(|it| (format!("eve/{it:01000}"), json!({ "rule": {} }))));
+        let settings = json!({ "rules": rules, "inherited": {}, "serial_floor": 0, "buckets": {} });
+        assert_eq!(put(key, "/settings", settings), status, "{count}");
+    }
+}

@@ -207,7 +207,7 @@ fn a_restore_among_other_keys_fails_if_another_has_dropped_its_staged_rows() {
             target.run(&format!("restore {backup}")).text();
         }
         assert_eq!(ran.ok, is_whole, "{}", ran.err);
-        assert_eq!(history(&target.node(1), "a/"), ["a/1=1", "a/own=1"]);
+        assert_eq!(history(&target.node(1), "prefix=a/"), ["a/1=1", "a/own=1"]);
     }
 }
 
@@ -225,7 +225,7 @@ fn a_prefix_that_a_killed_restore_has_left_locked_keeps_its_keys_beside_another_
         let has_ended = kill_after(&relay, &target, &format!("restore {tuesday} {into}"), requests);
         target.run(&format!("restore {unrelated} {into} --keep-existing")).text();
         let wanted = ["a=1", "b=1", "c=other"].map(|it| format!("{requests}/{it}"));
-        assert_eq!(history(&target.node(1), &format!("{requests}/")), wanted);
+        assert_eq!(history(&target.node(1), &format!("prefix={requests}/")), wanted);
         if has_ended {
             break;
         }

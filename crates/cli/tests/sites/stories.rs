@@ -260,6 +260,11 @@ fn partial_does_not_accept_a_value_whose_key_the_backup_has_as_deleted() {
     tell(&other, "a=own");
     restore(&source, &other, "1.tar --partial").fails_with("1 key had a value other than the backup's");
     restore(&source, &other, "1.tar --keep-existing").text();
+    tell(&source, "a=2; backup '' 2.tar --since 1.tar; a=own");
+    restore(&source, &source, "1.tar 2.tar --overwrite").text();
+    assert_eq!(history(&source, "a"), "2 own 2 - 1");
+    restore(&source, &other, "1.tar --overwrite --partial").text();
+    assert_eq!(read(&other).value("a"), None);
 }
 
 #[test]

@@ -35,7 +35,7 @@ impl Api {
     pub(crate) async fn lock_copy(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
         let (prefix, through) = self.admit_to_copy(&mut call).await?;
         let Lock { source } = self.read_json(&call, upload).await?;
-        self.access.lock_copy(&*through, &prefix, &source).await?;
+        self.access.lock_copy(&*through, &call.grant, &prefix, &source).await?;
         super::turns::end_turns(&call, &prefix).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
@@ -46,7 +46,9 @@ impl Api {
         let _turn = self.parsing_settings.lock().await;
         let CopySettings::<Box<RawValue>> { rules, inherited, serial_floor, buckets, .. } = receive::json(&body)?;
         // It fails unless the prefix is a copy. An unlock that follows writes the buckets again, and so fails their write.
-        self.access.copy_rules(&*through, &prefix, &CopiedRules { within: rules, inherited, serial_floor }).await?;
+        self.access
+            .copy_rules(&*through, &call.grant, &prefix, &CopiedRules { within: rules, inherited, serial_floor })
+            .await?;
         let replaced = self.buckets.replace(&call.grant, through, &prefix, &buckets).await;
         replaced.map(|()| body::empty(StatusCode::NO_CONTENT)).map_err(Failure::from)
     }
