@@ -4,6 +4,7 @@ use crate::{
     Chunks, Error, Outcome, Result, Site, StagedRow, Transport,
     join::{begin, has_changed, prepare},
     listing::Listing,
+    promote::{Unsealed, promote_if},
     site::plan_point,
     writer::{Claim, Writer},
 };
@@ -94,12 +95,16 @@ impl<T: Transport> Feed<T> {
     /// Locks the prefix, ends any earlier feed, installs the last seal, and drops all other staged rows.
     ///
     /// Also gives the prefix's standing as of the lock. A client may have written to it since the caller looked.
-    pub async fn begin(target: &Site<T>, source_name: &str) -> Result<(Self, Standing)> {
+    /// It fails if the prefix is a copy of the source that is `spared`.
+    pub async fn begin(target: &Site<T>, source_name: &str, spared: Option<&str>) -> Result<(Self, Standing)> {
         let notes = target.notes().await?;
         if notes.plan().is_some_and(|plan| plan.state != State::Promoted && plan.source != Origin::Backups) {
             return Err(Error::Unfit(
                 "this prefix is a mirror's target; end that with `oncekv mirror --promote` first",
             ));
+        }
+        if spared.is_some() && target.settings().await?.copy_of.as_deref() == spared {
+            return Err(Error::Unfit("this prefix has just become a standby"));
         }
         let carry_over = |new: &mut Plan| match notes.plan() {
             Some(old) if old.state == State::Promoted => new.base = old.base.clone(),
@@ -208,6 +213,12 @@ impl<T: Transport> Feed<T> {
             self.writer.install(&range.span.intersection(span), installing).await?;
         }
         Ok(())
+    }
+
+    /// Unless another feed, or a mirror, has begun since.
+    pub async fn promote(&self) -> Result<()> {
+        let generation = self.plan.as_ref().expect("it has locked the prefix").note.generation;
+        promote_if(&self.writer.site, Unsealed::Drop, Some(generation)).await.map(drop)
     }
 
     /// For an [unlocked](Self::unlocked) one.

@@ -32,8 +32,20 @@ pub struct Promotion {
 
 /// Once it has returned, no write of a mirror or a restore applies, however long that has stalled.
 pub async fn promote<T: Transport>(target: &Site<T>, unsealed: Unsealed) -> Result<Promotion> {
+    promote_if(target, unsealed, None).await
+}
+
+/// With a generation, it leaves any other plan alone.
+pub(crate) async fn promote_if<T: Transport>(
+    target: &Site<T>,
+    unsealed: Unsealed,
+    generation: Option<u64>,
+) -> Result<Promotion> {
     loop {
         let notes = target.notes().await?;
+        if generation.is_some_and(|own| notes.plan().is_none_or(|plan| plan.generation != own)) {
+            return Err(Error::Overtaken);
+        }
         check_overlap(&notes)?;
         let step = match (notes.plan.clone(), notes.earlier_source) {
             (None, Some(source)) => {

@@ -21,7 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use oncekv_api::{RegistriesRestored, copy::MAX_ROWS};
 use oncekv_command::transfer::Totals;
-use oncekv_copy::{Error, Feed, Site, StagedRow, Standing, Unsealed, promote};
+use oncekv_copy::{Error, Feed, Site, StagedRow, Standing};
 use oncekv_types::{Key, Row, Span};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Mutex};
@@ -50,7 +50,8 @@ pub fn restore(job: &Job, copy_of: Option<&str>) -> Result<Option<Report>> {
     }
     let follows_rules = settings::follow(job, continued(job, &before).as_ref(), &persist(|| site.settings())?);
     let mut registries = settings::add(job, !follows_rules).context("no value was restored")?;
-    let (mut feed, standing) = persist(|| Feed::begin(site, if job.options.standby { BACKUPS } else { UNFINISHED }))?;
+    let (name, spared) = if job.options.standby { (BACKUPS, None) } else { (UNFINISHED, Some(BACKUPS)) };
+    let (mut feed, standing) = persist(|| Feed::begin(site, name, spared))?;
     let was_standby = matches!(before, Standing::Standby { .. }) && copy_of == Some(BACKUPS);
     // A client may have written just before the lock.
     let has_written =
@@ -61,16 +62,17 @@ pub fn restore(job: &Job, copy_of: Option<&str>) -> Result<Option<Report>> {
     let filled = match may_go_on {
         Ok(true) => fill(job, site, &mut feed, continued(job, &standing), follows_rules, &mut registries).map(Some),
         Ok(false) => Ok(None),
-        Err(refusal) if !was_standby => return persist(|| promote(site, Unsealed::Drop)).and(Err(refusal)),
+        Err(refusal) if !was_standby => return persist(|| feed.promote()).and(Err(refusal)),
         Err(refusal) => Err(refusal),
     };
-    // The lock is another command's then.
-    let is_overtaken = |error: &anyhow::Error| error.chain().any(|it| it.downcast_ref() == Some(&Error::Overtaken));
-    if job.options.standby || filled.as_ref().is_err_and(is_overtaken) {
+    if job.options.standby {
         return filled;
     }
-    let promoted = persist(|| promote(site, Unsealed::Drop));
-    let promoted = promoted.context("the prefix takes no writes until this is run again, or `oncekv mirror --promote`");
+    let promoted = persist(|| feed.promote());
+    let promoted = promoted.map_err(|error| match error.downcast_ref() {
+        Some(Error::Overtaken) => error,
+        _ => error.context("the prefix takes no writes until this is run again, or `oncekv mirror --promote`"),
+    });
     match (filled, promoted) {
         (Err(failure), Err(locked)) => Err(failure.context(locked.to_string())),
         (filled, promoted) => promoted.and(filled),

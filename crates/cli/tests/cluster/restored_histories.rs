@@ -233,6 +233,31 @@ fn a_prefix_that_a_killed_restore_has_left_locked_keeps_its_keys_beside_another_
 }
 
 #[test]
+fn a_restore_that_has_stalled_promotes_no_copy_that_has_begun_since() {
+    let [source] = sites();
+    put(&source, "a", "1");
+    let backup = back_up(&source, "1.tar");
+    let (relay, target) = Relay::with_cluster();
+    for stalls_at in 1.. {
+        let line = format!("restore {backup} --into {stalls_at}/");
+        let other = target.command(&format!("{line} --standby --endpoint http://127.0.0.1:{}", target.port));
+        let (other, count) = (std::sync::Mutex::new(other), std::sync::Arc::new(AtomicUsize::new(0)));
+        let counter = count.clone();
+        relay.set(move |line| {
+            if line.contains("/v1/copy/notes") && counter.fetch_add(1, Relaxed) + 1 == stalls_at {
+                assert!(other.lock().unwrap().status().unwrap().success());
+            }
+            Verdict::Pass
+        });
+        target.run(&line);
+        if count.load(Relaxed) < stalls_at {
+            break;
+        }
+        assert_eq!(target.node(1).send("PUT", &kv(&format!("{stalls_at}/b")), &[], b"").status, 409, "at {stalls_at}");
+    }
+}
+
+#[test]
 fn a_value_that_a_client_writes_just_before_the_lock_stays() {
     let [source] = sites();
     put(&source, "a b", "1");
