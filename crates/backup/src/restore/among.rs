@@ -34,6 +34,8 @@ struct Among<'a> {
     staging: Option<(Feed<Http>, Maker)>,
     /// The key and the id of each of the backup's kept versions. A line with none ends a batch.
     kept: Mutex<listing::Writer>,
+    /// The keys that are [`Marked`], and may have values here.
+    marked: Mutex<listing::Writer>,
 }
 
 pub fn restore(job: &Job, note: Option<&mut Note>) -> Result<Report> {
@@ -53,8 +55,14 @@ pub fn restore(job: &Job, note: Option<&mut Note>) -> Result<Report> {
         (_, true) => Existing::Keep,
         _ => Existing::Compare,
     };
-    let mut among = Among { job, existing, staging, kept: listing::Writer::new()?.into() };
-    let restored = job.each_place(|place| Ok(among.restore_values(place)? + among.delete_all(place)?));
+    let mut among =
+        Among { job, existing, staging, kept: listing::Writer::new()?.into(), marked: listing::Writer::new()?.into() };
+    // Deletes come last, since one may leave a key with no row, when only some of its versions are still to come.
+    let restore = || {
+        let values = job.each_place(|place| among.restore_values(place))?;
+        anyhow::Ok(values + job.each_place(|place| among.delete_all(place))? + among.delete_marked()?)
+    };
+    let restored = restore();
     if let Some((feed, _)) = &mut among.staging {
         let _or_the_next_attempt_does = (restored.is_err().then(|| drop_staged(job, feed)), wait(feed.end()));
     }
@@ -115,7 +123,7 @@ impl Among<'_> {
             Ok(())
         })?;
         rest.iter().try_for_each(|(feed, rest)| persist(|| feed.install_absent(rest)))?;
-        Ok(wait(puts.finish())? + as_deletes(wait(marked.deletes.finish())?))
+        wait(puts.finish())
     }
 
     fn restore_batch(&self, place: Place, batch: Batch, puts: &mut Uploads, marked: &mut Marked) -> Result<()> {
@@ -130,8 +138,7 @@ impl Among<'_> {
             let is_value = |record: &Record| record.order.is_none() && record.version == saved.version;
             let may_have_value = self.staging.is_none() || records.into_iter().flatten().any(|it| it.order.is_none());
             if marked.is_delete(job, &saved)? && may_have_value {
-                let delete = delete(job.client.clone(), saved.key.clone(), self.existing);
-                wait(marked.deletes.start(saved.key.clone(), 0, delete))?;
+                self.marked.lock().expect("nothing panics under this lock").add(&Line::new(saved.key.clone(), None))?;
             }
             match (&self.staging, value) {
                 (Some((_, maker)), value) if records.is_none() => {
@@ -204,6 +211,16 @@ impl Among<'_> {
         Ok(missing)
     }
 
+    fn delete_marked(&self) -> Result<Totals> {
+        let (mut deletes, none) = (Uploads::new(self.job.meter.sibling()), listing::Writer::new()?);
+        let marked = std::mem::replace(&mut *self.marked.lock().expect("nothing panics under this lock"), none);
+        for line in marked.into_lines()? {
+            let key = line?.key;
+            wait(deletes.start(key.clone(), 0, delete(self.job.client.clone(), key, self.existing)))?;
+        }
+        wait(deletes.finish()).map(as_deletes)
+    }
+
     fn delete_all(&self, place: Place) -> Result<Totals> {
         let (job, mut deletes) = (self.job, Uploads::new(self.job.meter.sibling()));
         let mut start =
@@ -234,14 +251,13 @@ struct Marked<'a> {
     open: Vec<String>,
     /// What later backups make of them.
     later: Option<Lookup<'a>>,
-    deletes: Uploads,
 }
 
 impl<'a> Marked<'a> {
     fn new(job: &'a Job, place: Place) -> Self {
         let is_full = place.backup == 0 && job.chain.begins_with_full_backup();
         let later = (is_full && job.chain.backups().len() > 1).then(|| Lookup::new(job.chain.lines_from(place)));
-        Self { is_full, open: Vec::new(), later, deletes: Uploads::new(job.meter.sibling()) }
+        Self { is_full, open: Vec::new(), later }
     }
 
     /// For each of the archive's rows, in order.

@@ -196,15 +196,15 @@ impl Restore<'_> {
         }
         for (key, it) in after.versions().filter(|(key, it)| before.history(key).contains(it)) {
             // A rule of expiry goes by dates here, and the model can't tell which it spares.
-            let is_own = !offers.is_expendable(key, it) && !(it.is_current() && it.date == GIVEN_DATE);
-            assert!(!is_own || after.life(key, it) >= before.life(key, it), "{} of {key:?} will go sooner", it.name);
+            let may_go = offers.is_expendable(key, it) || (it.is_current() && it.date == GIVEN_DATE);
+            assert!(may_go || after.life(key, it) >= before.life(key, it), "{} of {key:?} will go sooner", it.name);
         }
     }
 
     /// This holds after exit 0.
     fn check_complete(&self) {
         let Self { source, base, before, after, .. } = self;
-        for key in source.keys.keys() {
+        for (key, _) in source.keys.iter().filter(|(_, all)| all[0].is_current() || all[0].is_marker) {
             // Changes don't undo what was done to a key that they don't name.
             let is_due = base.is_none_or(|base| base.value(key) != source.value(key));
             let stays = self.has("--keep-existing") && before.current(key).is_some();

@@ -133,7 +133,7 @@ fn undo_a_drill(first: &str, drill: &str, second: &str) {
     let [source, standby] = sites();
     tell(&source, first);
     update(&source, &standby, "1.tar");
-    ["rm a", "rule set a --history"].iter().for_each(|step| _ = standby.run(step).fails_with("--promote"));
+    ["rm a", "rule set a --history"].iter().for_each(|step| standby.run(step).fails_with("--promote"));
     tell(&standby, &format!("mirror '' --to {} --promote; {drill}", standby.endpoint()));
     tell(&source, &format!("{second}; backup '' 2.tar --since 1.tar"));
     let own = read(&standby);
@@ -275,4 +275,14 @@ fn a_value_from_before_its_rule_is_there_once_however_often_it_is_restored() {
         restore(&source, site, "1.tar --overwrite").text();
         assert_eq!(history(site, "a"), "1");
     }
+}
+
+#[test]
+fn a_key_that_a_chain_deletes_gets_no_part_of_its_history() {
+    let [source, other] = sites();
+    tell(&source, "keep; a=1; backup '' 1.tar; rm a; backup '' 2.tar --since 1.tar");
+    tell(&source, "a=2; rm a; backup '' 3.tar --since 2.tar");
+    tell(&other, "a=own; b=own; rule set --all");
+    restore(&source, &other, "1.tar 2.tar 3.tar --overwrite --partial").text();
+    assert_eq!(history(&other, "a"), "");
 }
