@@ -19,6 +19,9 @@ We first meant to name each row in the `Install` entry. A key with 10,000 versio
 and its leader adds what it will cost the index, since a follower may get it before it has applied the rows. The price: a follower that
 catches up compares those keys' whole histories.
 
+A whole key in one entry made 179,000 lookups for 10,000 versions, where a turn of the loop may make 120,000. So an entry takes 2,048 rows of a key, and a reader may see
+such a history with a gap for a moment. A restore among other keys still takes it in one, as only the first entry could tell that the key was absent.
+
 ## Room
 
 This was the main risk. Stored bytes of 200 saves of a 40 KB draft, in the simulator:

@@ -159,7 +159,7 @@ pub struct Install {
     pub installing: Installing,
 }
 
-/// What becomes of a key's staged rows, all in one entry.
+/// What becomes of a key's staged rows. One entry takes them all, unless they are thousands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Installing {

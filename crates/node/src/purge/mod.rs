@@ -29,6 +29,9 @@ pub async fn step(
     let mut end = part.end.clone();
     if is_covered {
         end = leader.installs.drop_outside_copies(cx, part.clone()).await?;
+        if end == span.start {
+            return Ok((Step { keys: 0, next: end }, VersionsLeft::default()));
+        }
     }
     for kind in RowKind::ALL.iter().filter(|_| is_covered) {
         let part = Span { start: part.start.clone(), end };

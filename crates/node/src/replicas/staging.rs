@@ -16,11 +16,16 @@ use std::collections::BTreeSet;
 
 const STALE: Fate = Fate::Written(Outcome::NotMirrored(MirrorRefusal::Stale));
 
+/// Of one key, in one entry. A row costs about 18 lookups, and the node answers nobody meanwhile.
+const MOST_ROWS: usize = 2048;
+
 /// What an entry does to one key. Each row comes with its own key in the index.
 pub struct KeyInstall {
     pub is_dropped: bool,
-    /// The staged rows that it takes: the current value first, and then the newest.
+    /// The staged rows that it takes: the current value, the kept versions from the oldest on, and then their removals.
     pub taken: Vec<(Key, Item)>,
+    /// They were too many, and the rest need another entry. Readers see the history with a gap until then.
+    pub is_unfinished: bool,
     /// The rows that stay, and are newer than one that it adds.
     pub restamped: Vec<(Key, Item)>,
     /// The least stamp of the staged rows that it leaves.
@@ -31,15 +36,19 @@ impl KeyInstall {
     pub fn of(view: &View, key: &Key, installing: Installing) -> Result<Self> {
         let staged: Vec<_> = history::staged(view, key).map_ok(|(at, record)| (at, record.item)).try_collect()?;
         let is_taken = |(_, item): &(Key, Item)| installing.takes(item.staged().expect("it lies among staged rows"));
-        let (taken, left): (Vec<_>, Vec<_>) = staged.into_iter().partition(is_taken);
+        let (mut taken, left): (Vec<_>, Vec<_>) = staged.into_iter().partition(is_taken);
         let is_dropped = match installing {
             Installing::UpTo(_) => false,
             Installing::IfAbsent { .. } => history::versions(view, key).next().transpose()?.is_some(),
             Installing::Drop | Installing::Purge => true,
         };
+        taken.sort_by_key(|(at, item)| at.order().map(|order| (is_removal(item), order)));
+        // After its first entry, the key would no longer be absent.
+        let is_unfinished = taken.len() > MOST_ROWS && (is_dropped || matches!(installing, Installing::UpTo(_)));
+        taken.truncate(if is_unfinished { MOST_ROWS } else { taken.len() });
         let mut restamped = Vec::new();
         let mut added = taken.iter().filter(|(_, item)| !is_dropped && !is_removal(item));
-        if let Some(oldest) = added.next_back().and_then(|(at, _)| Some(key.kept_at(at.order()?))) {
+        if let Some(oldest) = added.find_map(|(at, _)| Some(key.kept_at(at.order()?))) {
             let replaced = BTreeSet::from_iter(taken.iter().map(|(at, _)| at.order()));
             for row in history::versions(view, key) {
                 let (at, record) = row?;
@@ -49,7 +58,13 @@ impl KeyInstall {
                 restamped.extend((!replaced.contains(&at.order())).then_some((at, record.item)));
             }
         }
-        Ok(Self { is_dropped, taken, restamped, least_left: left.iter().map(|(_, item)| item.stamp()).min() })
+        Ok(Self {
+            is_dropped,
+            taken,
+            is_unfinished,
+            restamped,
+            least_left: left.iter().map(|(_, item)| item.stamp()).min(),
+        })
     }
 }
 
@@ -190,7 +205,9 @@ impl Applying<'_> {
         let mut done = Step { keys: 0, next: Key::default() };
         for key in &keys {
             let install = KeyInstall::of(self.env.store.view(), key, installing)?;
-            done.keys += u64::from(!install.taken.is_empty() && (!install.is_dropped || installing.only_drops()));
+            done.keys += u64::from(
+                !install.taken.is_empty() && !install.is_unfinished && (!install.is_dropped || installing.only_drops()),
+            );
             self.install_key(key, install)?;
         }
         Ok(Fate::Stepped(done))

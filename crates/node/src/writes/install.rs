@@ -143,6 +143,9 @@ impl Installs {
 
     /// A step that `continues` another joins its stretch. Those of two spans stay apart, so that neither holds the other back.
     fn note(&self, start: &Key, mut new: Stretch, continues: bool) {
+        if new.end == *start {
+            return;
+        }
         self.0.with(|stretches| {
             if stretches.len() >= MOST_STRETCHES {
                 stretches.clear();
@@ -203,6 +206,9 @@ fn find(
             written += install.taken.len() + install.restamped.len();
             key_bytes += key.raw().len();
             found.keys.push(key);
+        }
+        if install.is_unfinished {
+            return Ok(Found { next: row, ..found });
         }
     }
     Ok(found)

@@ -24,7 +24,7 @@ pub const BUGS: [Bug; 74] = [
         edit: (
             "crates/node/src/writes/install.rs",
             "view.changed_after(&part, after)",
-            "view.changed_after(&part, Stamp(after.0 + (20 << 16)))",
+            "view.changed_after(&part, Stamp(after.0 + (2000 << 16)))",
         ),
     },
     Bug {

@@ -182,3 +182,30 @@ fn a_purge_takes_a_history_s_tombstone_and_ends_no_client_s_point_for_that() {
         assert!(changes(cluster, &mut reader).is_empty());
     });
 }
+
+#[test]
+fn the_longest_history_is_installed_on_a_small_disk_and_removed_again() {
+    tell(Shape::default(), |cluster| {
+        let (own, count) = (key(&copied(&"k".repeat(200))), oncekv_types::MAX_VERSIONS as u64);
+        let noise = Vec::from_iter((0..5000).map(|_| cluster.dice.within(0..=u8::MAX)));
+        let order = |serial| Some(Order { stamp: Stamp(serial), is_marker: false });
+        for round in [1, 2] {
+            let ticket = ticket_for(cluster, &own);
+            for serials in Vec::from_iter(1..=count).chunks(if round == 1 { 50 } else { 200 }) {
+                let sent = Vec::from_iter(serials.iter().map(|&serial| {
+                    let (row, content) = (round == 1)
+                        .then(|| made_up(serial, noise.clone(), order(serial)))
+                        .map(|it| (it.row, it.content))
+                        .unzip();
+                    let request = stage_request(ticket, round, &(own.clone(), order(serial)), row, content);
+                    (cluster.submit(0, request.clone()), request)
+                }));
+                for (id, request) in sent {
+                    assert!(cluster.wait(id) == STAGED || Ok(cluster.insist(request)) == STAGED);
+                }
+            }
+            assert_eq!(install(cluster, round), 1);
+            assert_eq!(copied_rows(cluster).len() as u64, if round == 1 { count } else { 0 });
+        }
+    });
+}
