@@ -61,7 +61,7 @@
 - [After a rollback of its source, the mirror destroyed the last copies of versions](rollback-has-the-mirror-destroy-versions.md)
 - [Slow notes hid the mirror's lag](slow-notes-hide-the-mirrors-lag.md)
 - [After a switch and back, a standby could not get its history again](standby-loses-history-over-a-switch.md)
-- [After a switch, an expiry in a suspended bucket leaves the sites different (open)](suspended-expiry-after-a-switch.md)
+- [After a switch, an expiry in a suspended bucket left the sites different](suspended-expiry-after-a-switch.md)
 - [After a switch back to a rebuilt site, each key became a conflict at its next change](switch-back-to-a-rebuilt-site.md)
 - [A switch destroyed a version that only an undone drill had destroyed](switch-repeats-a-drills-destruction.md)
 - [A target erased versions by a rule that its source had lengthened](target-erases-versions-by-an-old-rule.md)
@@ -84,7 +84,7 @@
 - [A chain that had a value from both sites left out the versions beneath it](chain-across-sites-has-a-value-twice.md)
 - [A chain lost the versions between a value and its restored copy](chain-loses-versions-beneath-a-twin.md)
 - [A chain passed its check, and restored half its keys](chain-passes-with-keys-missing.md)
-- [A chain restores as `null` a version that its source has since named (open)](chain-restores-a-named-version-as-null.md)
+- [A chain restored as `null` a version that its source had since named](chain-restores-a-named-version-as-null.md)
 - [A backup that passed its check could not be restored](checked-backup-cannot-be-restored.md)
 - [A backup's last blocks passed `check-backup`](end-of-a-backup-passes-its-check.md)
 - [An expiry in a suspended bucket made a standby differ from its source](expiry-at-a-suspended-standby.md)
@@ -111,6 +111,9 @@
 - [A restore deleted the large value that it had just put](restore-loses-large-value.md)
 - [After a restore, an old date gave 304 for a later value](restore-loses-shared-date.md)
 - [A restore took a kept version out of its history](restore-moves-a-kept-version.md)
+- [Two restores at once took each other's staged rows](restores-drop-each-other-s-rows.md)
+- [After a killed restore, an unrelated one replaced the prefix's values](restore-after-a-killed-one-replaces-values.md)
+- [An owner's copy could fill the cluster's table of rules](owner-s-copy-fills-the-rules.md)
 - [A restore never ended at an expired version](restore-of-expired-version-never-ends.md)
 - [A restore put a destroyed version on top of later ones](restore-puts-old-version-on-top.md)
 - [A restore stored access keys and expiries that the cluster's format lacked](restore-stores-a-later-format.md)

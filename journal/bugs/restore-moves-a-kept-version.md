@@ -24,4 +24,4 @@ The model excused any kept version that had been current at a mirror's source. I
 
 **Tests.** `a_restore_leaves_a_version_in_its_history_though_a_client_has_it_kept_just_before_the_put`, `a_restore_leaves_a_deleted_version_in_its_history`, `repeated_restores_add_one_copy_of_a_kept_version_and_leave_that_where_it_is` and `a_mirror_spares_a_kept_version_whose_value_a_restore_has_brought_back_at_the_source`.
 
-**Still open.** If a client at a standby overwrites a copy, the next restore destroys that and lets the original stand for it, whose `for` began earlier. See `a_standby_keeps_a_value_that_was_restored_again_for_its_time_once_a_client_replaces_it`. No fix was tried.
+**Since then,** [a restore is a copy](../restore-as-a-copy.md), and this code has gone. Among other keys, a value is put as a client would put it. A standby takes no writes: `a_standby_keeps_a_value_for_its_source_s_time_though_a_drill_has_deleted_it_before`.

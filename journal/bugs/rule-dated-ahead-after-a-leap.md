@@ -8,7 +8,9 @@
 
 **Fix.** If that is over 10 s ahead, a scan of the prefix gives the date instead. It costs nothing otherwise. At first it read only one page, so a prefix of 1,000 keys had the bug still.
 
-**Still open,** if the prefix has a value from the leap, or takes over 3 s to scan. No single date parts such values from the later ones, and keeping data is the safe side.
+**From format 7,** mirrors, standbys and restores into an empty cluster copy the serials, and so go by no date.
+
+**Still open** for a restore among a cluster's own rules, or from an earlier archive, if the prefix has a value from the leap, or takes over 3 s to scan. No single date parts such values from the later ones, and keeping data is the safe side.
 
 | Option | Why not |
 |---|---|
@@ -17,4 +19,4 @@
 | Refuse the rule until that date | A wrong year would then keep the source from expiring too, where now only its copies are late |
 | Mark the later values by their dates' milliseconds | One in 1,000 of the leap's values would have the mark, and go early |
 
-**Tests.** `a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix`, seen to fail. The story after it is expected to fail.
+**Tests.** `a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix`, seen to fail, and the story after it. `a_rule_holds_among_another_cluster_s_rules_though_a_leap_has_dated_one_of_its_own_keys` is expected to fail.

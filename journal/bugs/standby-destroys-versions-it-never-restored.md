@@ -17,8 +17,8 @@ The test is `a_standby_spares_a_dated_version_that_a_client_has_put_and_brought_
 It now spares and names such a version if a client's write has replaced it, and its note says that the prefix may have any. That holds after a restore in format 5, or if the prefix's first restore has found one, which costs that a listing.
 So an upgraded standby may keep a restored version that its source has destroyed, if a client has written that key. A refusal would fail every later restore. The test is `a_standby_spares_a_null_version_that_a_client_has_dated_in_format_5`.
 
-**What is left.** One that a restore has replaced is still destroyed. Sparing those would keep for good most of what a source has destroyed. `a_standby_keeps_a_value_that_a_client_has_dated_in_format_5_once_a_restore_replaces_it` is expected to fail.
-
 **The note needs no format.** A node of release 0.5.0 drops its new fields. Without `rules`, a restore takes the prefix to have such versions, and without `outgoing_rules` it asks for the whole chain.
 
 **Test.** `a_standby_destroys_no_version_that_a_client_has_dated_or_another_restore_has_brought`.
+
+**Since then,** [a restore is a copy](../restore-as-a-copy.md), and this code has gone. A standby loses a row that no backup has only once it has named that, and with `--overwrite --yes`: `a_standby_of_an_earlier_release_loses_what_its_clients_wrote_only_once_that_is_given_up`.

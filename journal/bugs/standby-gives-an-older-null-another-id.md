@@ -8,8 +8,6 @@
 
 **Fix.** It gets its id at once if the cluster's rules keep its key's versions, as the range then counts so anyway. Otherwise the replay that first keeps it puts it again with its id, and destroys the first copy.
 
-**Not done.** Giving every value its id would make each backup of a restored cluster's changes list all keys. A copy that a client has replaced at the standby, or that release 0.5.0 has kept, can't be put again in its place, and keeps the standby's id. That needs a write that renames a kept version, so `a_value_from_before_any_rule_has_its_source_s_id_though_a_client_at_the_standby_has_replaced_it` is expected to fail.
-
 **Tests.** `a_value_that_was_restored_before_any_rule_gets_its_source_s_id_once_it_is_kept` and `a_value_from_before_its_rule_is_there_once_however_often_it_is_restored`.
 
 **Cost.** One more put of such a value, once. Under a rule that keeps versions, one scan before each.
@@ -19,3 +17,5 @@ And the id took a deleted original out of its history, so that the next put coul
 The tests are `a_restore_spares_a_client_s_version_that_has_the_date_and_bytes_of_a_saved_one` and `a_restore_leaves_a_deleted_value_from_before_any_rule_in_its_history`.
 
 A value that was put under a rule had always been moved so. [One rule](restore-moves-a-kept-version.md) now serves both.
+
+**Since then,** [a restore is a copy](../restore-as-a-copy.md), and this code has gone. Every row keeps its id: `a_value_from_before_any_rule_has_its_source_s_id_though_a_drill_has_replaced_it`.

@@ -12,4 +12,4 @@
 
 **Cost.** None. Only entries of format 6 name versions.
 
-**Still open.** `a_standby_destroys_a_null_version_though_a_client_there_has_destroyed_the_one_above_it` shows the client's erasure. No fix was tried.
+**Since then,** [a restore is a copy](../restore-as-a-copy.md), and this code has gone. A standby has just the backup's rows: `a_standby_destroys_a_null_version_though_a_drill_has_destroyed_the_one_above_it`.

@@ -9,8 +9,8 @@
 **Fix.** A standby that has yet to finish the last backup writes a key's versions again, from the first that it lacks or has out of order. Each takes its earlier copy's place, by its id. It does so only if all of the key's versions were restored.
 Going by the order also mends a rewrite that was interrupted.
 
-**What stays.** Changes alone can't do it for a key whose value is in an earlier archive. They fail, and the manual says to restore the whole chain. A restore of a backup that is finished already brings back nothing that somebody has destroyed since.
-
 **Test.** `a_standby_gets_back_the_versions_that_a_second_site_s_backup_lacked`.
 
 **Cost.** Those versions are written twice, and their `for` begins again.
+
+**Since then,** [a restore is a copy](../restore-as-a-copy.md), and this code has gone. A mirror's target has all versions: `a_chain_that_goes_back_and_forth_between_two_sites_leaves_a_standby_all_its_versions`.

@@ -1,4 +1,4 @@
-# After a switch, an expiry in a suspended bucket leaves the sites different (open)
+# After a switch, an expiry in a suspended bucket left the sites different
 
 **Who found it.** The round's check of the last fixes to mirrors. It is a regression of [another fix](expiry-at-a-suspended-standby.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Replacement::plan` spares it whenever the value is a copy. That stays true after a switch, when no source is left to say whether it should go.
 
-**Why it is open.** A range doesn't know that its site has become the source. Undoing the other fix would bring back a worse bug: a copy that loses a version which its source keeps. This one keeps a version too many.
+**Fix.** A copy is locked, and expires nothing. So once it is promoted, its values expire like any others, and the other site gets the rows that result.
 
-**Test.** `an_expiry_in_a_suspended_bucket_leaves_both_sites_alike_after_a_switch`, which is expected to fail.
+**Test.** `an_expiry_in_a_suspended_bucket_leaves_both_sites_alike_after_a_switch`, now with `--switch`.

@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-/// A restore makes new versions, and in this folder the record names a value by its bytes.
+/// A restore among other keys may make new versions, and in this folder the record names a value by its bytes.
 const PREFIX: &str = "faults/both/";
 const KEYS: usize = 200;
 const LONGEST_CHAIN: usize = 4;
