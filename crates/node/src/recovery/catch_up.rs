@@ -134,6 +134,7 @@ impl CatchUp {
         for &kind in RowKind::ALL {
             self.copy_rows(&copy, kind, changes_only.as_ref().is_some_and(|it| lists_new_only(it, kind))).await?;
         }
+        self.cx.env(|env| env.left_out.keep_only(&copy.span, source));
         if copy.is_partial.with(|is_partial| *is_partial) {
             tracing::warn!(%range, "the index has no room for a copy of this range; delete keys, or add space");
             self.cx.sleep(REST_AFTER_NO_ROOM).await;
@@ -213,6 +214,9 @@ impl CatchUp {
 
     /// Takes the leader's items, and fetches the values that they need. The listing goes on from `next`.
     async fn adopt(&self, copy: &Copy, mut differences: Vec<Difference>, next: Option<&Key>) -> Served<()> {
+        let stamp_if_moved =
+            |(key, item): &Difference| Some((key.clone(), item.as_ref().filter(|it| it.may_have_moved())?.stamp()));
+        let moved = Vec::from_iter(differences.iter().filter_map(stamp_if_moved));
         if differences.extract_if(.., |(key, _)| copy.waiting.contains(key)).count() > 0 {
             copy.is_partial.with(|is_partial| *is_partial = true);
         }
@@ -237,6 +241,9 @@ impl CatchUp {
             }
             None => self.adopt_items(copy, differences).await?,
         };
+        if copy.is_partial.with(|is_partial| *is_partial) {
+            self.cx.env(|env| moved.into_iter().for_each(|(key, stamp)| env.left_out.note(key, stamp, copy.source)));
+        }
         needed.retain(|_| !copy.is_keys_only);
         let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
         // What finds no room is repaired later.

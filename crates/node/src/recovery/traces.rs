@@ -38,6 +38,7 @@ pub(super) async fn gather(
             None => note_unlisted(repair, node, span, remains).await?,
         }
     }
+    remains.left_out = cx.env(|env| env.left_out.within(span));
     if complete_up_to.is_none() {
         note_unlisted(repair, own_id, span, remains).await?;
     }

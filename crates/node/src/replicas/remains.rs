@@ -59,6 +59,8 @@ pub struct Remains {
     pub unlisted: BTreeSet<(NodeId, Key)>,
     /// Where no copies are merged: the other survivors' keys that were written after the kept copy's last applied entry.
     pub later: BTreeMap<Key, Stamp>,
+    /// The stamps of moved items for which a copy here has had no room.
+    pub left_out: Vec<(Key, Stamp)>,
     /// Blobs that are missing here, and that another survivor has.
     pub elsewhere: BTreeSet<Version>,
     /// What each key goes back to, should its blobs be nowhere. Another survivor has that item's.
@@ -364,6 +366,13 @@ impl Remains {
         for key in lost {
             if !self.setbacks.contains_key(&key) && !self.stopgaps.makes_up_for(view, &key)? {
                 self.note(key, Setback::Removed);
+            }
+        }
+        for (key, stamp) in std::mem::take(&mut self.left_out) {
+            match view.item(&key)? {
+                None => self.note(key, Setback::Removed),
+                Some(own) if own.item.stamp() < stamp => self.note(key, Setback::Older),
+                Some(_) => {}
             }
         }
         for (key, stamp) in std::mem::take(&mut self.later) {

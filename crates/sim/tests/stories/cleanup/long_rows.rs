@@ -151,12 +151,20 @@ fn a_full_follower_copies_the_versions_that_missed_deletes_have_kept() {
 
 /// The small node is away while the long rows are copied, and during `then`. It has no room to catch up.
 fn miss_copies(then: impl FnOnce(&mut Cluster)) -> Cluster {
-    let mut shape = Shape { sizes: vec![4, 4, 1], ..shape() };
+    miss_copies_in(long_rows_on_a_small_node(shape()), then)
+}
+
+fn long_rows_on_a_small_node(shape: Shape) -> Cluster {
+    let mut shape = Shape { sizes: vec![4, 4, 1], ..shape };
     shape.settings.retained_log_bytes = 0;
     let mut cluster = Cluster::new(0, shape);
     cluster.wait_until_healthy();
     put_long_rows_of(&mut cluster, 5000);
     cluster.eventually("not verified", Cluster::verify);
+    cluster
+}
+
+fn miss_copies_in(mut cluster: Cluster, then: impl FnOnce(&mut Cluster)) -> Cluster {
     cluster.kill(2);
     cluster.sleep(secs(35));
     // These come first, and so take any room that the originals give up.
@@ -172,13 +180,18 @@ fn miss_copies(then: impl FnOnce(&mut Cluster)) -> Cluster {
     cluster
 }
 
-fn recover_on_the_small_node(cluster: &mut Cluster) {
+/// Returns the keys that it names.
+fn recover_on_the_small_node(cluster: &mut Cluster) -> Vec<Key> {
     [0, 1].into_iter().for_each(|node| cluster.destroy(node));
     cluster.sleep(secs(15));
+    let mut named = Vec::new();
     for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
-        cluster.call(2, rescue.request()).unwrap();
+        if let Response::Setbacks(setbacks) = cluster.call(2, rescue.request()).unwrap() {
+            named.extend(setbacks.keys.into_iter().map(|(key, _)| key));
+        }
     }
     cluster.sleep(secs(10));
+    named
 }
 
 #[test]
@@ -269,6 +282,49 @@ fn a_follower_with_no_room_for_missed_edits_and_renames_keeps_each_value_under_a
         rename_long_rows(cluster, new_name);
     });
     assert_each_has_a_name_after_a_recovery(cluster, new_name);
+}
+
+#[track_caller]
+fn assert_a_recovery_names_those_with_neither_name(cluster: &mut Cluster, new_name: fn(usize) -> String) {
+    let named = recover_on_the_small_node(cluster);
+    let mut is_absent = |name: String| cluster.get(2, &name) == Ok(Response::Absent);
+    let lost =
+        Vec::from_iter((0..ROWS / 4).filter(|&number| is_absent(name("a", number)) && is_absent(new_name(number))));
+    assert!(
+        !lost.is_empty() && lost.iter().all(|&number| named.contains(&key(&new_name(number)))),
+        "{lost:?} were lost"
+    );
+}
+
+/// No blob shows that the two keys had one value. These names come first, and so are among the thousand that are reported.
+#[test]
+fn a_recovery_names_the_values_that_were_saved_and_renamed_while_a_follower_had_no_room() {
+    let new_name = |number| name("-", number);
+    let cluster = &mut miss_copies(|cluster| {
+        for number in 0..ROWS / 4 {
+            ["0", "1", "2", "3"].into_iter().for_each(|copy| _ = cluster.delete(0, &name(copy, number)).unwrap());
+            put_long_row(cluster, &name("a", number), 5000);
+        }
+        rename_long_rows(cluster, new_name);
+    });
+    assert_a_recovery_names_those_with_neither_name(cluster, new_name);
+}
+
+#[test]
+fn a_recovery_names_the_values_that_were_moved_to_a_range_for_which_a_follower_had_no_room() {
+    let (mut shape, new_name) = (shape(), |number| name("-", number));
+    shape.settings.range_max_bytes = 512 << 10;
+    let mut cluster = long_rows_on_a_small_node(shape);
+    cluster.sleep(secs(20));
+    let cluster = &mut miss_copies_in(cluster, |_| {});
+    let [from, to] = [name("a", 0), new_name(0)].map(|name| crate::route(cluster, &key(&name)).range.id);
+    assert_ne!(from, to);
+    cluster.kill(2);
+    cluster.sleep(secs(35));
+    rename_long_rows(cluster, new_name);
+    cluster.start(2);
+    cluster.sleep(secs(40));
+    assert_a_recovery_names_those_with_neither_name(cluster, new_name);
 }
 
 /// The new names have rows already, so it has room to give them their items. Their values are not to be had from the others.
