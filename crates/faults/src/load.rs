@@ -42,10 +42,9 @@ pub struct Pace {
 /// The oldest that the nodes may be of.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Release {
-    /// It may be unable to edit a value, or to delete a prefix.
+    /// It may be unable to edit a value, to delete a prefix, or to make a batch.
     Any,
-    /// It has no atomic batches.
-    Last,
+    /// The last release has all that the load uses, too.
     This,
 }
 

@@ -30,6 +30,8 @@ struct State {
     late: Vec<(usize, Range<u64>, String)>,
     frozen: Vec<(usize, Range<u64>)>,
     clock_wrong_until_us: BTreeMap<usize, u64>,
+    /// When a node ran in a release that may know no points.
+    old_release_ran: Range<u64>,
     /// `None` if they are not all known.
     point_risks: Option<PointRisks>,
 }
@@ -162,6 +164,19 @@ impl Record {
 
     pub fn may_have_ended_point(&self, sent_us: u64) -> bool {
         self.state.lock().point_risks.as_ref().is_none_or(|risks| risks.may_have_ended(sent_us))
+    }
+
+    /// Runs a step in which a node of an earlier release answers clients that have points from this one.
+    pub fn beside_old_release<T>(&self, step: impl FnOnce() -> T) -> T {
+        self.state.lock().old_release_ran = self.now_us()..u64::MAX;
+        let result = step();
+        self.state.lock().old_release_ran.end = self.now_us();
+        result
+    }
+
+    pub fn may_have_met_old_release(&self, during: &Range<u64>) -> bool {
+        let ran = &self.state.lock().old_release_ran;
+        during.start < ran.end && ran.start <= during.end
     }
 
     /// Notes an answer that is wrong whatever else happened.

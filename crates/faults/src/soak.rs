@@ -8,7 +8,7 @@ use crate::{
     client::{Access, BUCKET, Change, Client, Endpoint, ScanPlan},
     cluster::Shape,
     eventually,
-    load::{self, Crowd, Pace, Release},
+    load::{self, Crowd, Pace},
     nemesis::{Fault, Nemesis},
     output_of,
     record::Record,
@@ -66,8 +66,7 @@ impl Soak {
             };
             for round in 0.. {
                 let (prefix, began) = (round_prefix(round), Instant::now());
-                let oldest = if bench.beside.is_some() { Release::Last } else { Release::This };
-                let crowd = Crowd::mixed_with(&trial.client, &prefix, self.pace, trial.rng.random(), oldest);
+                let crowd = Crowd::mixed(&trial.client, &prefix, self.pace, trial.rng.random());
                 trial.wait(Duration::from_secs(2))?;
                 while unfinished(&nemesis) && began.elapsed() < ROUND {
                     if deck.is_empty() {

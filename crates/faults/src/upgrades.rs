@@ -215,7 +215,8 @@ impl Bench {
                 // Release 0.1.0 names no format, and understands no refusal.
                 if before != Format::default() {
                     trial.cluster.install(1, earlier);
-                    says(&trial.cluster.start_in_vain(1)?, "can't be in this cluster")?;
+                    let refusal = trial.client.record.beside_old_release(|| trial.cluster.start_in_vain(1))?;
+                    says(&refusal, "can't be in this cluster")?;
                     trial.cluster.install(1, &self.binary);
                 }
             }

@@ -32,6 +32,10 @@ impl Reader {
             // Its instant may be as late as its last line.
             first.during.end = client.record.now_us();
         }
+        let is_unknown_there = first.reply.as_ref().is_ok_and(|reply| reply.status == 400) && self.point.is_some();
+        if is_unknown_there && client.record.may_have_met_old_release(&first.during) {
+            return;
+        }
         let Some(reply) = client.accepted(&first, &[200, 410]) else { return };
         if reply.status == 410 {
             if !client.record.may_have_ended_point(self.point_sent_us) {
