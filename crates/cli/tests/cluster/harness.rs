@@ -18,6 +18,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Each node takes one, and the cluster's claim takes the last.
 const PORTS: u16 = 20;
+/// Each has 3,000 ports, for HTTP, S3 and peers, that neither the kernel hands out nor other harnesses take. A test may
+/// hold several claims while it waits for one more, so there are enough for all tests that run at once.
+const BANDS: [u16; 4] = [10_000, 13_000, 16_000, 27_000];
 /// Another program may have one of the ports.
 const STARTS: usize = 10;
 
@@ -92,8 +95,8 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn unstarted() -> Self {
-        // Below the ports that the kernel hands out.
-        let mut firsts = std::iter::repeat_with(|| rand::random_range(0..980 / PORTS) * PORTS + 13_000);
+        let band = || BANDS[rand::random_range(..BANDS.len())];
+        let mut firsts = std::iter::repeat_with(|| band() + rand::random_range(0..980 / PORTS) * PORTS);
         let claim = |port| Some((port, TcpListener::bind(("127.0.0.1", port + PORTS - 1)).ok()?));
         let (port, _claim) = firsts.find_map(claim).unwrap();
         let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
