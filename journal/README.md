@@ -128,6 +128,7 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 
 | Entry | What it records |
 |---|---|
+| [CI](ci.md) | Where its half hour went, and what runs side by side now |
 | [The simulator](simulator.md) | Its design, and the bugs that it found |
 | [The front ends in the simulator](front-ends-in-the-simulator.md) | A Tokio runtime for each simulated process, and what that found |
 | [Checking the promises](promise-check.md) | Two checks of release 0.3.0 from outside, with their own clients and checkers, and what earlier checks found |
