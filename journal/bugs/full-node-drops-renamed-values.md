@@ -14,8 +14,8 @@ It still removes all else, which makes room, and the next copy goes on. The trad
 **Cost.** A node whose index stays short no longer catches up on renames alone: it needs some room, as for any other new row. With little room it takes several copies, 3 s apart.
 
 **What the rule doesn't reach.** It goes by blobs' names, and two kinds of move have none in common with the old row. One between ranges usually writes a new blob.
-And a value may have been saved anew first. The report put the loss after an edit down to the longer row, and a story with a tail showed that. On the real programs the edit
-was folded into a new blob, as a member lacked the old one, and 59 of 60 values were still lost.
+And a value may have been saved anew first. The report put the loss after an edit down to the longer row, and a story with a tail showed that. On the real programs 59 of 60 values were still lost.
+By reading, the edit was folded into a new blob there, as a tail is begun only on one that all members hold.
 
 So a partial copy also remembers each moved key that it has left out (`env/left_out.rs`), and `recover` names those. That is in memory, since the index has no room.
 The value is still lost, as it is on a survivor that is merely slow in one of two ranges. That takes the loss of two disks. These ways to keep it were not taken:

@@ -14,7 +14,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
 
@@ -58,4 +58,39 @@ async fn a_wait_ends_in_time_with_its_point_though_a_later_page_fails() {
         assert!(answer.contains(r#"{"done":true,"count":0,"point":"#), "{answer}");
         assert!(cluster.has_woken.load(SeqCst));
     }
+}
+
+/// Pages after the first find no majority until then.
+struct Outage {
+    store: Arc<Embedded>,
+    until: Instant,
+}
+
+impl Service for Outage {
+    fn call(&self, request: Request) -> BoxFuture<'static, Answer> {
+        match request {
+            Request::NextPage { .. } if Instant::now() < self.until => Box::pin(async { Err(Error::Unavailable) }),
+            _ => self.store.call(request),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_first_scan_that_has_found_changes_outlasts_its_wait_to_give_them_all() {
+    let (store, gate) = (Embedded::new(), Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()));
+    let ask = async |service: Arc<dyn Service>, request: &str| {
+        let address = serve(service.clone(), &gate, Access::open(service, Vec::new())).await;
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let head = format!("{request} HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+        socket.write_all(head.as_bytes()).await.unwrap();
+        answer(socket).await
+    };
+    let empty = ask(store.clone(), "GET /v1/scan?prefix=a/").await;
+    let point = empty.split_once(r#""point":""#).unwrap().1.split_once('"').unwrap().0;
+    for number in 0..20 {
+        ask(store.clone(), &format!("PUT /v1/kv/a/{number}")).await;
+    }
+    let outage = Outage { store, until: Instant::now() + Duration::from_secs(3) };
+    let changes = ask(Arc::new(outage), &format!("GET /v1/scan?prefix=a/&since={point}&wait=1s")).await;
+    assert!(changes.contains(r#"{"done":true,"count":20,"point":"#), "{changes}");
 }

@@ -79,8 +79,8 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     };
     if let Body::Heartbeat { commit, .. } = message.body {
         replica.note_repairs(&env.store)?;
-        replica.has_caught_up |=
-            replica.standing().takes_entries() && replica.group.position(commit.index) == Some(commit);
+        let has_it = replica.group.committed() >= commit.index || replica.group.position(commit.index) == Some(commit);
+        replica.has_caught_up |= has_it && replica.standing().takes_entries();
     }
     match replica.group.receive(from, message, &env.peers) {
         Received::Done => {}

@@ -433,3 +433,32 @@ fn a_node_that_returns_counts_as_catching_up_until_it_has_what_it_missed_and_nev
         cluster.script.censor = None;
     });
 }
+
+#[test]
+fn a_node_that_was_suspended_or_emptied_has_its_vote_and_the_values_once_it_no_longer_counts_as_catching_up() {
+    for is_emptied in [false, true] {
+        let mut shape = Shape::default();
+        shape.settings.retained_log_bytes = 0;
+        tell(shape, |cluster| {
+            let [leader, other, away] = members(cluster, "draft");
+            cluster.kill(away);
+            (0..50).for_each(|number| _ = cluster.put(leader, &format!("draft/{number}"), 100_000).unwrap());
+            cluster.sleep(secs(70));
+            if is_emptied {
+                cluster.swap_disk(away, None);
+            }
+            cluster.start(away);
+            cluster.sleep(ms(100));
+            assert!(
+                cluster.run_until(secs(60), |cluster| cluster.metrics(away).ready
+                    && !cluster.metrics(away).is_catching_up)
+            );
+            assert_eq!((cluster.metrics(away).replicas_recovering, cluster.metrics(away).disk.missing_values), (0, 0));
+            // An orchestrator's probe takes longer than that.
+            cluster.sleep(secs(1));
+            cluster.kill(other);
+            assert!(time_to_write(cluster, away, "draft") < secs(5));
+            cluster.start(other);
+        });
+    }
+}

@@ -78,6 +78,22 @@ fn the_purge_of_a_prefix_ends_a_scan_that_keeps_one_of_its_values_under_an_old_n
     }
 }
 
+/// An open bug: see `journal/bugs/prefix-purge-leaves-an-old-name.md`.
+#[test]
+#[should_panic(expected = "the old name has stayed")]
+fn the_purge_of_a_prefix_erases_the_old_name_of_a_value_that_was_moved_into_it() {
+    tell(Shape::default(), |cluster| {
+        save(cluster, "front-inbox/diagnosis", b"text");
+        applied(cluster.call(0, batch(vec![rename("front-inbox/diagnosis", "front-account/note")])));
+        cluster.delete(0, "front-account/note").unwrap();
+        purge_under(cluster, Some(key("front-account/")));
+        let holders_at_first = holders(cluster, b"diagnosis");
+        purge_under(cluster, Some(key("front-inbox/")));
+        assert_eq!(holders(cluster, b"diagnosis"), [0; 0]);
+        assert!(holders_at_first.is_empty(), "the old name has stayed");
+    });
+}
+
 #[test]
 fn the_purge_of_a_prefix_erases_a_draft_that_left_it_as_a_base_and_spares_other_deltas() {
     tell(Shape::default(), |cluster| {
