@@ -13,4 +13,7 @@
 **Cost.** The versions that the last writes before such a start replaced still stay until the wrong date, like those that fast clocks replace: the leader can't tell that from a long outage.
 A version can stay a second longer than before, or by the length of a stall whose notes were joined.
 
-**Test.** `a_start_with_fast_clocks_delays_no_version_that_is_replaced_once_they_are_right`.
+**The rest is fixed from format 7 on.** [Each replica's own notes](late-commit-shortens-a-versions-life.md) would have made it worse, since all of them replay. But those notes are no part of the log, so they can be
+changed: nothing that a replica has applied can commit later than now. Each second it cuts its notes to the calendar's present, with any outage that an admin may yet accept. So a fast clock delays nothing once it is right.
+
+**Test.** `a_start_with_fast_clocks_delays_no_version_once_they_are_right`.

@@ -18,8 +18,19 @@ A leader that starts can't tell when its last entries committed, so their versio
 
 **Test.** `a_version_is_kept_for_its_time_though_the_write_that_replaced_it_committed_late`.
 
-**Still open, by reading alone.** The note is lost if its leader can't propose it, in a transfer or a freeze, or if a split passes it, and that node never leads the range again.
+**What that left open.** The note is lost if its leader can't propose it, in a transfer or a freeze, or if a split passes it, and that node never leads the range again.
 No test shows it. A story that stops the leader 0 to 1 s before the late commit kept the version in all of 120 runs. Splits and freezes were not tried.
 
 The round's last check then showed it on real processes, in 8 of 60 runs. Both followers are paused for 18 s under `--for 8s`, and the version goes 1 s after they resume. Each failure whose leader was recorded had a new one.
 Only a leader notes a delay, so the old one probably commits the entry and loses its term. That was not traced.
+
+**The cause of that.** A follower can learn of the commit, apply the write, and be elected without the note, which is a later entry. One run lost 15 of 39 versions.
+
+**The second fix,** from format 7 on, is the one that was not done above. Each replica notes how late it applied, in `Stamps::own_delays`. Nobody applies before the commit, so each figure is safe, and they need not agree.
+A restart doesn't forget, since checkpoints have the field, and a replay notes again. Splits, merges and copies carry it too.
+
+A replay comes before any peer's clock is heard, and a slow clock would find nothing late. So a replica that has not seen most clocks notes the writes with no figure, and [gives them one](fast-clocks-at-a-start-keep-later-versions.md) when it has.
+
+**Its cost.** A replica that lagged or restarted, and then leads, keeps the versions that it applied late for longer, by up to its absence and 30 s.
+
+**Its tests.** `a_version_is_kept_for_its_time_though_its_leader_dies_just_after_a_late_commit` and `a_late_commit_still_counts_after_all_machines_have_rebooted_with_slow_clocks`.

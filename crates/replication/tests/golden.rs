@@ -257,7 +257,8 @@ fn a_rewrite_on_the_base_of_another_version() {
 #[test]
 fn the_delays_of_writes() {
     let (mut golden, delays) = (Golden::default(), oncekv_types::CommitDelays::of(3..=7, 4));
-    golden.record(oncekv_types::Stamps { delays: Some(delays), ..Default::default() });
+    golden.record(oncekv_types::Stamps { delays: Some(delays.clone()), ..Default::default() });
+    golden.record(oncekv_types::Stamps { own_delays: Some(delays), ..Default::default() });
     insta::assert_snapshot!(golden);
 }
 

@@ -78,7 +78,7 @@ pub struct EntryTime {
     pub run: Option<u16>,
 }
 
-/// A range's part. All its replicas have the same at each entry.
+/// A range's part. All its replicas have the same at each entry, but for `own_delays`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Stamps {
     /// No row of the range has a greater one.
@@ -126,6 +126,9 @@ pub struct Stamps {
     /// Format 6.
     #[n(16)]
     pub delays: Option<crate::CommitDelays>,
+    /// Format 7. How late this replica, or the one that it was copied from, has applied writes.
+    #[n(18)]
+    pub own_delays: Option<crate::CommitDelays>,
     /// Format 6. The latest end of a skip that a merge has dropped, with none of the same stop left.
     #[cbor(n(20), default, skip_if = "is_default")]
     pub dropped_skip_end: Stamp,
@@ -219,8 +222,10 @@ impl Stamps {
             .chain(other.skips.ends())
             .filter(|&end| skips.ends().all(|kept| !kept.ends_same_stop_as(end)));
         other.delays.iter().for_each(|delays| self.delays.get_or_insert_default().add(delays));
+        other.own_delays.iter().for_each(|delays| self.own_delays.get_or_insert_default().add(delays));
         Self {
             delays: self.delays.take(),
+            own_delays: self.own_delays.take(),
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
             purged: (!purged.is_empty()).then_some(purged),

@@ -236,6 +236,12 @@ impl Calendar {
         (self.clocks.is_some() && self.lag_ms > NEAR_MS).then_some(self.lag_ms / 1000)
     }
 
+    /// What it will show of this moment, should an admin accept the outages that it has missed. `None` until it has seen most clocks.
+    pub fn latest_unix_ms(&self, now: Moment) -> Option<u64> {
+        let TrustedTime { unix_ms, lag, has_missed_outage, .. } = self.trusted(now)?;
+        (self.clocks.is_some() && !has_missed_outage).then(|| unix_ms + lag.outage_ms.max(lag.missed_ms))
+    }
+
     /// By most clocks, whatever was dated so is past.
     pub fn past_unix_ms(&self) -> Option<u64> {
         self.clocks.as_ref()?.start().checked_sub(DATING_SLACK_MS)

@@ -1,10 +1,14 @@
-//! Has a range note the [`CommitDelays`] of its writes, so that a version's time counts from the commit that replaced it.
+//! Notes the [`CommitDelays`] of a range's writes, so that a version's time counts from the commit that replaced it.
 //!
-//! Only the leader sees when that was. Its note follows in the log at once, and so reaches the others with the news of the commit.
+//! Invariant: whichever replica leads, it has a bound on each commit. Nobody applies an entry before it has committed, so
+//! each replica notes how late it applied, and they need not agree.
+//!
+//! In format 6 only the leader does, in a later entry, which a change of leader can lose.
 
 use super::{Replica, write::Applying};
+use crate::env::Env;
 use oncekv_replication::{Command, Proposal};
-use oncekv_types::CommitDelays;
+use oncekv_types::{CommitDelays, Format};
 
 /// Expiry waits this long anyway, as a put may be dated to the second.
 const HARMLESS_MS: u64 = 1000;
@@ -15,13 +19,19 @@ const NOTE_COVERS_MS: u64 = 1000;
 impl Applying<'_> {
     /// For a write with this time that has just kept a version.
     pub fn note_if_late(&mut self, unix_ms: u64) {
-        let replica = self.replicas.at(self.range);
-        if !replica.group.is_leader() {
-            return;
-        }
-        let now_unix_ms = self.env.late_unix_ms();
-        if now_unix_ms > replica.seen_delays.commit_unix_ms(unix_ms) + HARMLESS_MS {
-            replica.seen_delays.add(&CommitDelays::of(unix_ms..=unix_ms + NOTE_COVERS_MS, now_unix_ms - unix_ms));
+        let (replica, now_unix_ms) = (self.replicas.at(self.range), self.env.late_unix_ms());
+        let is_late = |noted: &CommitDelays| now_unix_ms > noted.commit_unix_ms(unix_ms) + HARMLESS_MS;
+        let delay = || CommitDelays::of(unix_ms..=unix_ms + NOTE_COVERS_MS, now_unix_ms - unix_ms);
+        if self.env.formats.active() >= Format::SEVENTH {
+            let own = &mut replica.stamps.own_delays;
+            // The clock of a node that has just started may be slow, and no peer has shown that yet.
+            if self.env.calendar.latest_unix_ms(self.env.now.moment).is_none() {
+                own.get_or_insert_default().add_unmeasured(unix_ms..=unix_ms + NOTE_COVERS_MS);
+            } else if is_late(own.as_ref().unwrap_or(&CommitDelays::default())) {
+                own.get_or_insert_default().add(&delay());
+            }
+        } else if replica.group.is_leader() && is_late(&replica.seen_delays) {
+            replica.seen_delays.add(&delay());
             let note = Command::NoteDelays(replica.seen_delays.clone());
             self.replicas.propose(self.env, self.range, note);
         }
@@ -29,7 +39,15 @@ impl Applying<'_> {
 }
 
 impl Replica {
-    /// The entry that is missing, if the first was lost to a change of leader, a split or a freeze.
+    /// Call each second. Whatever it has applied has committed by now, so a clock that was fast delays nothing once it is right.
+    pub(super) fn bound_delays(&mut self, env: &Env) {
+        let now_unix_ms = env.calendar.latest_unix_ms(env.now.moment);
+        if self.stamps.own_delays.as_mut().zip(now_unix_ms).is_some_and(|(own, now_unix_ms)| own.end_by(now_unix_ms)) {
+            self.note_applied();
+        }
+    }
+
+    /// The entry of format 6 that is missing, if the first was lost to a change of leader, a split or a freeze.
     pub fn unnoted_delays(&self) -> Option<Command> {
         let is_noted = self.stamps.delays.clone().unwrap_or_default().covers(&self.seen_delays);
         (!is_noted).then(|| Command::NoteDelays(self.seen_delays.clone()))
@@ -37,8 +55,8 @@ impl Replica {
 
     /// Those of all the writes that it has applied.
     pub fn delays(&self) -> CommitDelays {
-        let mut delays = self.stamps.delays.clone().unwrap_or_default();
-        delays.add(&self.seen_delays);
+        let mut delays = self.stamps.own_delays.clone().unwrap_or_default();
+        self.stamps.delays.iter().chain([&self.seen_delays]).for_each(|noted| delays.add(noted));
         let coming = self.group.unapplied(self.group.last().index).filter_map(|entry| Proposal::noted_delays(entry));
         coming.for_each(|noted| delays.add(&noted));
         delays

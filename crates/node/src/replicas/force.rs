@@ -180,6 +180,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         latest_brief_ms: known.latest_brief_ms.max(now_unix_ms),
         intents: known.intents,
         delays: known.delays,
+        own_delays: known.own_delays,
         skips: skipped.into_iter().fold(known.skips, Skips::and),
         dropped_skip_end: known.dropped_skip_end,
         // A purge that was under way has to be run again anyway, since deleted keys may be back.

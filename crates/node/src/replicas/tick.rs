@@ -65,6 +65,7 @@ impl Ticker {
                 if !replica.group.is_leader() {
                     replica.recent = Default::default();
                 }
+                replica.bound_delays(env);
                 replica.meter.roll(replica.is_live());
                 replica.changes.each_second(&replica.group, &env.peers);
                 replica.missed.each_second(&replica.group, replica.stamps.last, &env.peers);

@@ -323,26 +323,75 @@ fn a_version_is_kept_for_its_time_though_the_write_that_replaced_it_committed_la
     });
 }
 
+/// The followers hear of the commit, and the leader dies before any later entry has reached them.
+fn commit_late_and_lose_the_leader(cluster: &mut Cluster, then: impl Fn(&mut Cluster)) {
+    use oncekv_wire::{Body, GroupMessage, Message};
+    let rule = Rule { history: Some(History { every_s: None, for_s: Some(40) }), expire: None };
+    cluster.set_rules(&[("", PrefixRules { rule: Some(rule), bucket: None })]);
+    let ((first, _), [leader, one, other]) = (save(cluster, "k", Some(100)), crate::members(cluster, "k"));
+    let committed = cluster.now + secs(45);
+    for follower in [one, other] {
+        cluster.machines[follower].stalled_until = committed;
+    }
+    assert_eq!(cluster.put(leader, "k", 100), Err(Error::OutcomeUnknown));
+    cluster.script.censor = Some(Box::new(move |from, _, message| {
+        let Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) = message else { return false };
+        from == leader && !entries.is_empty()
+    }));
+    cluster.sleep(committed + secs(1) - cluster.now);
+    cluster.kill(leader);
+    cluster.script.censor = None;
+    then(cluster);
+    cluster.sleep(secs(3));
+    cluster.start(leader);
+    let is_kept = |cluster: &mut Cluster| history(cluster, "k").iter().any(|(version, _)| *version == first);
+    cluster.sleep(committed + secs(35) - cluster.now);
+    assert!(is_kept(cluster), "it went early");
+    cluster.sleep(secs(30));
+    assert!(!is_kept(cluster), "it stays");
+}
+
 #[test]
-fn a_start_with_fast_clocks_delays_no_version_that_is_replaced_once_they_are_right() {
+fn a_version_is_kept_for_its_time_though_its_leader_dies_just_after_a_late_commit() {
+    tell(Shape::default(), |cluster| commit_late_and_lose_the_leader(cluster, |_| {}));
+}
+
+#[test]
+fn a_late_commit_still_counts_after_all_machines_have_rebooted_with_slow_clocks() {
     tell(Shape::default(), |cluster| {
-        let rule = Rule { history: Some(History { every_s: None, for_s: Some(8) }), expire: None };
-        cluster.set_rules(&[("", PrefixRules { rule: Some(rule), bucket: None })]);
-        let (first, _) = autosave(cluster, "k", 1).remove(0);
-        let (last, _) = save(cluster, "k", Some(100));
-        cluster.nodes().for_each(|node| cluster.kill(node));
-        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 120_000);
-        cluster.nodes().for_each(|node| cluster.start(node));
-        cluster.wait_until_healthy();
-        cluster.sleep(secs(2));
-        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
-        cluster.sleep(secs(15));
-        save(cluster, "k", Some(100));
-        cluster.sleep(secs(30));
-        let left = Vec::from_iter(history(cluster, "k").into_iter().map(|(version, _)| version));
-        assert!(left.contains(&first), "its end was not seen to commit late, so the story shows nothing");
-        assert!(!left.contains(&last), "it stays");
-        cluster.sleep(secs(100));
-        assert_eq!(history(cluster, "k").len(), 1);
+        commit_late_and_lose_the_leader(cluster, |cluster| {
+            for node in cluster.nodes() {
+                cluster.cut_power(node);
+            }
+            for node in cluster.nodes() {
+                cluster.machines[node].wall_skew_ms = -45_000;
+                cluster.start(node);
+                cluster.machines[node].wall_skew_ms = 0;
+            }
+            cluster.sleep(secs(4));
+            cluster.call(0, Request::AcceptClocks).unwrap();
+        })
     });
+}
+
+#[test]
+fn a_start_with_fast_clocks_delays_no_version_once_they_are_right() {
+    for end in [Cluster::kill, Cluster::cut_power] {
+        tell(Shape::default(), |cluster| {
+            let rule = Rule { history: Some(History { every_s: None, for_s: Some(8) }), expire: None };
+            cluster.set_rules(&[("", PrefixRules { rule: Some(rule), bucket: None })]);
+            autosave(cluster, "k", 1);
+            save(cluster, "k", Some(100));
+            cluster.nodes().for_each(|node| end(cluster, node));
+            cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 120_000);
+            cluster.nodes().for_each(|node| cluster.start(node));
+            cluster.wait_until_healthy();
+            cluster.sleep(secs(2));
+            cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+            cluster.sleep(secs(15));
+            save(cluster, "k", Some(100));
+            cluster.sleep(secs(30));
+            assert_eq!(history(cluster, "k").len(), 1);
+        });
+    }
 }
