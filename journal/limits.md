@@ -56,7 +56,19 @@ So unlike the others, this one has a fix, at that price. It is also wider than t
 In a cluster of four, "all other nodes" is just the range's third.
 
 We tried that fix: `judges` then passes over nobody. The expected failure passes, and three stories of service beside one dead node fail. After a power cut of all, or two reboots together, ranges wait for
-an operator. A longer wait for x only moves the line. To spare x only if a node has stayed up leaves the second history as it is.
+an operator. **Superseded:** all strangers now get [the same 20 s](bugs/long-silent-node-is-passed-over.md).
+
+## Two old disks whose only witness stays away
+
+x is no voter of the range.
+
+| History | The right answer |
+|---|---|
+| x is dead. n1 and n2 reboot together | Serve. Only a crash and reboots have happened, and the range has all its replicas |
+| n3 is down. n1 and n2 acknowledge a put, and only x hears their disks after that. x falls silent, n1 and n2 reboot onto copies, and n3 returns | Refuse |
+
+Until x answers, every node that is up has the same disk in both. A refusal is safe in both, so any bound on the wait loses the put if x stays away for longer. With no bound, one dead machine stops every range
+after a power cut, which is within the fault model. The second history has two old disks in one range, which is beyond it. So the bound stays, at 20 s.
 
 ## Clocks and dates
 

@@ -31,3 +31,5 @@ That half now demands a refusal, and service after a vouch. The half with a long
 
 **Cost.** After a power cut of all, every range waits for a machine that doesn't return, until `node vouch`. Before, only that machine's ranges did.
 Such a start makes two more calls between each pair of nodes, and takes 2 s longer beside a long-dead node. A checkpoint has about 30 bytes more for each peer.
+
+**Since then** every stranger gets [the same 20 s](long-silent-node-is-passed-over.md).

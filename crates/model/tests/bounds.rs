@@ -70,6 +70,11 @@ fn copies_that_any_node_can_prove_old_forget_no_commit() {
 }
 
 #[test]
+fn one_copy_forgets_no_commit_though_no_node_outside_its_range_answers() {
+    holds("--forks 0 --rollbacks 1 --reboots 1 --flaw ask-only-members", &[]);
+}
+
+#[test]
 fn going_on_without_an_excused_voter_loses_nothing() {
     holds("--forks 0 --reboots 2 --excuses 2 --writes 0", &[EXCUSED]);
     holds("--forks 0 --losses 1 --reboots 1 --excuses 2 --writes 0", &[EXCUSED]);

@@ -44,7 +44,7 @@ pub struct OwnProgress {
     open: Vec<Progress>,
     /// The peers that have answered it.
     judges: BTreeSet<NodeId>,
-    /// Every node of the cluster has, or was excused.
+    /// Every node of the cluster has, was excused, or has had its time.
     has_heard_all: bool,
     /// The greatest of the folder's earlier epochs, by this disk or those peers.
     earlier_number: Option<u64>,

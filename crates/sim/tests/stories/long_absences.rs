@@ -255,9 +255,9 @@ fn one_survivor_of_five_is_too_few_though_new_nodes_have_joined() {
     });
 }
 
-/// It is too few to have run `recover`. But if it ran to the end, it might know the others' disks to be old.
+/// It is too few to have run `recover`. But it might know the others' disks to be old, however long it has been silent.
 #[test]
-fn a_cold_start_waits_for_a_single_stranger_of_five_only_if_that_had_not_long_been_silent() {
+fn a_cold_start_waits_twenty_seconds_for_a_single_stranger_of_five() {
     for is_repaired in [false, true] {
         tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
             spread_keys(cluster);
@@ -271,10 +271,9 @@ fn a_cold_start_waits_for_a_single_stranger_of_five_only_if_that_had_not_long_be
             cluster.nodes().for_each(|node| cluster.cut_power(node));
             cluster.sleep(rescue::WAIT);
             cluster.nodes().filter(|&node| node != dead).for_each(|node| cluster.start(node));
-            if !is_repaired {
-                assert_eq!(cluster.get(members[0], "k"), Err(Error::Unavailable));
-                cluster.vouch(&[dead]);
-            }
+            let started = cluster.now;
+            assert_eq!(cluster.get(members[0], "k"), Err(Error::Unavailable));
+            cluster.sleep(started + secs(23) - cluster.now);
             assert_eq!(version(cluster.get(members[0], "k")), written);
         });
     }
@@ -295,7 +294,7 @@ fn two_that_reboot_together_wait_for_a_long_stopped_third_only_if_no_other_node_
             let reboots = |node: &usize| [a, b].contains(node) || (!others_stay && *node != third);
             cluster.nodes().filter(reboots).for_each(|node| cluster.cut_power(node));
             cluster.nodes().filter(reboots).for_each(|node| cluster.start(node));
-            cluster.sleep(secs(8));
+            cluster.sleep(secs(25));
             match others_stay {
                 true => assert_eq!(version(cluster.get(a, "k")), written),
                 false => assert_eq!(cluster.get(a, "k"), Err(Error::Unavailable)),

@@ -191,9 +191,7 @@ fn two_that_reboot_hear_a_stranger_s_judgement_across_broken_links() {
     });
 }
 
-/// An open bug: see the end of `journal/limits.md`.
 #[test]
-#[should_panic(expected = "left: Ok(Absent)")]
 fn two_copies_wait_for_a_long_silent_node_that_has_returned_to_them_alone() {
     tell(Shape::default(), |cluster| {
         let stranger = join_with_no_replica(cluster);
