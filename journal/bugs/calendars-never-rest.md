@@ -1,4 +1,4 @@
-# Idle nodes wrote a checkpoint every few seconds (open)
+# Idle nodes wrote a checkpoint every few seconds
 
 **Found by** seed 3108288 on `ab7276d6` and seed 3202271 on `ace4b6b2`, as `never quiet`.
 
@@ -9,6 +9,7 @@ draw the calendar forward by an eighth of a second each second, and the others t
 
 **Wrong guesses.** The two changes to room on disk that came just before, which act only on a full node. Then cleanup, which asks for a checkpoint when it has emptied a file.
 
-**Why it is open.** Small steps back add up on purpose, or clocks that fall behind slowly would expire keys early. No fix was tried: this only costs writes, and a wrong one would lose data. The steps could be counted net of what has been made up since. No key was seen to expire early or late.
+**Fix.** Small steps back add up on purpose, or clocks that fall behind slowly would expire keys early. They now count net of the steps forward, its own and those that it takes over from a peer.
+Clocks that fall behind give no step forward, so those still add up.
 
-**Tests.** `calendars_come_to_rest_though_their_clocks_are_half_a_second_apart` and `disks_come_to_rest_though_two_of_a_range_s_clocks_are_slow` are expected to fail. The second cuts a link, so that a node reads no fourth clock.
+**Tests.** `calendars_come_to_rest_though_their_clocks_are_half_a_second_apart` and `disks_come_to_rest_though_two_of_a_range_s_clocks_are_slow` were expected failures. The second cuts a link, so that a node reads no fourth clock.

@@ -69,7 +69,7 @@ pub struct Calendar {
     compared_at: Moment,
     /// How far it was behind them, at the last comparison that could tell.
     lag_ms: u64,
-    /// How far it has followed them back, since that last counted.
+    /// How far it has followed them back, less its steps forward, since that last counted.
     set_back_ms: u64,
     has_compared: bool,
     has_heard: bool,
@@ -155,9 +155,15 @@ impl Calendar {
         if let Some(time) = own.and_then(|own| made_up_by(own, theirs).or(made_up_by(theirs, own))) {
             self.kept = Some((now, time));
         } else if own.is_none_or(|own| own.kept_ms < theirs.kept_ms) {
+            self.note_step_forward(own.map_or(0, |own| theirs.unix_ms.saturating_sub(own.unix_ms)));
             self.kept = Some((now, theirs));
         }
         self.has_heard = true;
+    }
+
+    /// Nodes that read different clocks draw it to and fro. Only what it has lost in all shows that clocks are slow.
+    fn note_step_forward(&mut self, step_ms: u64) {
+        self.set_back_ms = self.set_back_ms.saturating_sub(step_ms);
     }
 
     /// Call it each second.
@@ -181,6 +187,7 @@ impl Calendar {
         if lag_ms <= MOST_DRIFT_MS {
             let made_up_ms = lag_ms.min(passed_ms / DRIFT_DIVISOR);
             time.unix_ms += made_up_ms;
+            self.note_step_forward(made_up_ms);
             // Or its steps back and forth would add up.
             time.lag.leap_ms -= if time.lag.has_rebooted { 0 } else { made_up_ms };
         } else if self.lag_ms <= NEAR_MS && lag_ms > NEAR_MS {

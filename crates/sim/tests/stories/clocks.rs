@@ -320,9 +320,7 @@ fn the_status_names_the_node_whose_time_of_day_is_wrong() {
     });
 }
 
-/// An open bug: see `journal/bugs/calendars-never-rest.md`.
 #[test]
-#[should_panic(expected = "checkpoints in a minute")]
 fn disks_come_to_rest_though_two_of_a_range_s_clocks_are_slow() {
     tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
         cluster.script.orders = Some(Vec::new());

@@ -94,7 +94,6 @@ fn no_six_steps_reboots_and_acceptances_bring_it_past_a_date_early() {
 
 /// A known issue. Each node goes by the clocks of its own ranges' voters. One draws the calendar ahead, and the other sets it back.
 #[test]
-#[should_panic(expected = "it was saved")]
 fn calendars_come_to_rest_though_their_clocks_are_half_a_second_apart() {
     let (mut calendars, mut saves) = ([None, None].map(|saved| Calendar::new(saved, None)), 0);
     for (second, own) in (0..120).flat_map(|second| [(second, 0), (second, 1)]) {
