@@ -62,10 +62,11 @@ fn out_of_doubt(replicas: &Replicas) -> OutOfDoubt {
 }
 
 pub(super) fn tick(replicas: &Replicas, env: &mut Env) {
-    env.tick_progress(|| out_of_doubt(replicas));
     if env.store.has_lost_batches() && !replicas.iter().any(|replica| replica.group.has_gap()) {
         env.store.writable(replicas.custody).forget_lost_batches();
     }
+    // In this order, so that no checkpoint has a disk that lacks nothing, but still asks about the epoch in which it did.
+    env.tick_progress(|| out_of_doubt(replicas));
     if env.peers.tick().is_multiple_of(10) {
         env.update_contacts(replicas.unconfirmed().next().is_none());
     }
