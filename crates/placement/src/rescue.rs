@@ -6,7 +6,7 @@ use crate::{
     keepers::Keepers,
     survivors::{self, Survivor},
 };
-use oncekv_service::{Answer, ClusterStatus, Health, Request, Response};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{Descriptor, Error, NodeId, NodeInfo, Route, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -68,11 +68,6 @@ pub struct Plan {
     pub too_few: Option<TooFew>,
     /// The nodes that answer from folders which were written off. If there are any, it must not be carried out either.
     pub written_off: Vec<String>,
-}
-
-/// Whether this status leaves anything to look for.
-pub fn is_needed(status: &ClusterStatus) -> bool {
-    !status.complete || status.health == Health::Unavailable
 }
 
 /// `ask` sends requests at the same time, and gives their answers in order.

@@ -8,7 +8,7 @@
 use crate::{Cluster, Cut, Load, Media, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
 use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
-use oncekv_service::{Request, Response};
+use oncekv_service::Request;
 use oncekv_types::{Descriptor, NodeId, Span};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -265,10 +265,6 @@ impl Cluster {
     }
 
     pub fn plan_recovery(&mut self, via: usize) -> Result<Plan, String> {
-        let Ok(Response::Status(status)) = self.call(via, Request::Status) else { return Err("no status".into()) };
-        if !rescue::is_needed(&status) {
-            return Ok(Plan::default());
-        }
         let ask = async |requests: Vec<Request>| {
             let calls: Vec<_> = requests.into_iter().map(|request| self.submit(via, request)).collect();
             Ok::<_, String>(calls.into_iter().map(|call| self.wait(call)).collect())

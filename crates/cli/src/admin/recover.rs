@@ -78,11 +78,7 @@ impl Unapplied {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let status = cluster.status().await?;
         let nothing = || cluster.report(json!({ "steps": [] }), "Nothing to recover: every known range has a majority");
-        if !rescue::is_needed(&status) {
-            return nothing();
-        }
         warn("Asking each node and range whether it serves. One that does not takes a while to say so.");
         let plan = Plan::make(cluster).await?;
         if plan.steps.is_empty() {
