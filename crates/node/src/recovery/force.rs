@@ -130,12 +130,17 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     if let Some(survivors) = &survivors {
         cx.env(|env| env.give_up_all_but(survivors));
     }
-    while cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| !replica.standing().takes_entries())) {
+    // It is silent until it is durable, and the survivors have [heard of it](announce).
+    while cx.with(|replicas, _| replicas.get(range).is_some_and(|own| !own.is_live())) {
         cx.tick().await;
     }
-    let route =
-        cx.with(|replicas, _| replicas.get(range).map(|own| own.group().route())).ok_or(Error::OutcomeUnknown)?;
-    try_join_all(others.iter().map(|&node| tell(cx, node, &route))).await?;
+    let deadline = cx.now() + ANSWER_WITHIN;
+    while !cx.with(|replicas, _| replicas.get(range).is_some_and(|own| own.standing().takes_entries())) {
+        if cx.now() > deadline {
+            return Err(Error::OutcomeUnknown.into());
+        }
+        cx.tick().await;
+    }
     Ok(if survivors.is_some() { remains.report() } else { Response::Done })
 }
 
@@ -206,12 +211,22 @@ async fn borrow_missing(
     }
 }
 
-/// Waits until the node has a durable note of the new range. It would otherwise tell a lost node that returns that it
-/// knows of nothing later than the old one.
+/// Whether the range may serve, for all that a forced recovery needs. If it has just come from one, every survivor must first have
+/// a durable note of it. One would otherwise tell a lost node that returns that it knows of nothing later than the old range.
+pub(super) async fn announce(cx: &Cx, range: RangeId) -> Served<bool> {
+    let fresh = cx.with(|replicas, _| {
+        let own = replicas.get(range).filter(|own| own.range().recovered_at == Some(own.stamps().last))?;
+        Some((own.group().route(), own.is_live()))
+    });
+    let Some((route, is_durable)) = fresh else { return Ok(true) };
+    let survivors = cx.env(|env| Vec::from_iter(env.roll.nodes(&env.peers)));
+    Ok(is_durable && survive(try_join_all(survivors.iter().map(|&node| tell(cx, node, &route))).await)?.is_some())
+}
+
 async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
     let end_of_last_era = Generation(era(route.range.generation) * LEAP - 1);
     let question = Op::LaterRoutes(vec![(route.range.span.start.clone(), end_of_last_era)]);
-    let deadline = cx.now() + ANSWER_WITHIN;
+    let deadline = cx.now() + FIND_WITHIN;
     while cx.now() < deadline {
         cx.env(|env| env.peers.send(node, Message::Route(route.clone())));
         match survive(cx.call(node, question.clone(), deadline).await)? {

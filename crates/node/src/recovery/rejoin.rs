@@ -11,11 +11,11 @@
 //! - A member answers whose own replica is not silent.
 //!
 //! A node that an operator has excused counts as having answered. A node that has kept its witness through a long absence
-//! also asks for [`successors`].
+//! also asks for [`successors`]. A range that `recover` has just made is silent too, until it has been [announced](force::announce).
 //!
 //! Later it asks the same about any range that has no leader. See `journal/given-up-nodes.md`.
 
-use super::{judges::is_still_silent, successors};
+use super::{force, judges::is_still_silent, successors};
 use crate::{
     Now,
     cx::Cx,
@@ -135,7 +135,9 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
         let has_no_successor = cx.with(|replicas, env| {
             replicas.get(range).is_some_and(|own| denials.cover(range, &other_members(own, env), env))
         });
-        let exists = has_no_successor && (was_away_briefly || still_exists(cx, range, answers).await?);
+        let exists = has_no_successor
+            && (was_away_briefly || still_exists(cx, range, answers).await?)
+            && force::announce(cx, range).await?;
         // Otherwise the answers may be from before another absence.
         let confirmed = exists && cx.now() - began < LONG_ABSENCE;
         if confirmed {

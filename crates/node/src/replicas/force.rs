@@ -7,6 +7,7 @@ use super::{
     remains::{Remains, precedes},
     replica::{Phase, Replica},
     rows, settle, spares,
+    standing::Title,
     table::{NEVER_AGAIN, Replicas},
     watchers::Fate,
 };
@@ -126,6 +127,7 @@ pub fn refound(
     tracing::warn!(range = %lost.id, span = ?lost.span, "an operator has forced this node to stand for a lost range");
     let phase = Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: true };
     replicas.create(env, replica, state, phase, Count { estimated: true, ..Count::default() });
+    replicas.at(id).set_title(Title::Unconfirmed);
     Ok(id)
 }
 

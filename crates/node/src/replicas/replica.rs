@@ -236,7 +236,7 @@ impl Replica {
         self.copied_changes = Some((since, to_index));
     }
 
-    pub(super) fn is_live(&self) -> bool {
+    pub fn is_live(&self) -> bool {
         self.phase == Phase::Live
     }
 

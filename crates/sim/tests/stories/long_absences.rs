@@ -409,3 +409,35 @@ fn a_founder_that_hangs_before_it_has_a_record_can_return() {
         cluster.eventually("not back", |cluster| cluster.status(node).ok_or("placement can't be reached".into()));
     }
 }
+
+/// A survivor that has not heard of the new range would let the lost nodes serve the old one.
+#[test]
+fn a_recovered_range_serves_nothing_until_every_survivor_has_stored_it() {
+    use oncekv_wire::{Message, Op};
+    for restarts in [false, true] {
+        tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+            let [kept, lost @ ..] = members(cluster, "k");
+            let written = version(cluster.put(kept, "k", 9000));
+            let stranger = cluster.nodes().find(|node| *node != kept && !lost.contains(node)).unwrap();
+            lost.into_iter().for_each(|node| cluster.destroy(node));
+            cluster.sleep(rescue::WAIT);
+            let rescues = cluster.eventually("no preview", |cluster| cluster.preview_recovery_at(kept));
+            cluster.script.censor = Some(Box::new(move |from, to, message| match message {
+                Message::Route(_) | Message::Group(_) | Message::Call { op: Op::Report(_), .. } => to == stranger,
+                Message::Return { .. } => from == kept && to == stranger,
+                _ => false,
+            }));
+            let rescue = rescues.iter().find(|it| it.range.span.contains(&Key::user("k").unwrap())).unwrap();
+            assert_eq!(cluster.call(kept, rescue.request()), Err(Error::OutcomeUnknown));
+            if restarts {
+                cluster.kill(kept);
+                cluster.start(kept);
+            }
+            assert_eq!(cluster.get(kept, "k"), Err(Error::Unavailable));
+            cluster.script.censor = None;
+            assert_eq!(version(cluster.get(kept, "k")), written);
+            cluster.recover_and_accept();
+            lost.into_iter().for_each(|node| cluster.take_over(node));
+        });
+    }
+}
