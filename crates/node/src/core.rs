@@ -334,7 +334,6 @@ impl Core {
             if env.store.wants_checkpoint() {
                 env.save_clock();
                 env.save_heard_progress();
-                env.save_contacts();
                 replicas.start_checkpoint(env);
             }
             effects.extend(env.store.flush(env.now.moment)?.into_iter().map(|(id, job)| Effect::Disk { id, job }));

@@ -25,7 +25,7 @@ const PROGRESS_KEEPER: RangeId = RangeId(u64::MAX);
 const CALENDAR_KEEPER: RangeId = RangeId(u64::MAX - 1);
 
 /// The first byte of a key in the node's table. An id follows, big-endian. Folders of 0.3.0 may have a row under `a`,
-/// which nothing reads.
+/// and those of 0.6.0 one under `q`, which nothing reads.
 #[derive(Clone, Copy)]
 enum Tag {
     /// Under the id 0, from format 6 on: a [`SavedCalendar`].
@@ -45,8 +45,6 @@ enum Tag {
     Time = b'n' as isize,
     /// By node: a [`SavedPeer`].
     Peer = b'p' as isize,
-    /// Under the id 0, from format 6 on: each peer's [`Contact`].
-    Contacts = b'q' as isize,
     /// Under the id 0, from format 6 on: the [`Progress`] of each epoch before the settled one that a replica may still rest on.
     OpenEpochs = b'u' as isize,
     /// By range: a [`SavedReplica`].
@@ -298,27 +296,6 @@ pub fn save_passed_over(store: &mut Store, range: &Descriptor) {
 
 pub fn remove_passed_over(store: &mut Store, range: RangeId) {
     store.delete_row(NodeTable::State, &Tag::PassedOver.key(range.0));
-}
-
-/// What this node last knew of a peer.
-#[derive(Clone, Copy, Debug, Default, Encode, Decode, CborLen)]
-pub struct Contact {
-    #[n(0)]
-    pub heard: Option<ClusterTime>,
-    /// Its process, when this node last took part in its ranges.
-    #[n(1)]
-    pub boot: Option<oncekv_types::BootId>,
-    /// The middle of a long silence that has not ended here. The cluster's time is not exact enough to go by its start.
-    #[n(2)]
-    pub silent_at: Option<ClusterTime>,
-}
-
-pub fn load_contacts(view: &View) -> Result<BTreeMap<NodeId, Contact>> {
-    Ok(view.row(NodeTable::State, &Tag::Contacts.key(0))?.unwrap_or_default())
-}
-
-pub fn save_contacts(store: &mut Store, contacts: &BTreeMap<NodeId, Contact>) {
-    store.put_row(NodeTable::State, &Tag::Contacts.key(0), contacts);
 }
 
 /// Where the disk has its witness.

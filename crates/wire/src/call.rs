@@ -475,7 +475,7 @@ pub enum Reply {
     Report(#[n(0)] Box<Report>),
     #[n(140)]
     Contacts {
-        /// When the callee last heard each of its peers.
+        /// When the callee last heard each of its peers. Only release 0.6.0 gives or reads this and the next.
         #[n(0)]
         heard: BTreeMap<oncekv_types::NodeId, oncekv_types::ClusterTime>,
         /// Its process, unless that has had a long pause.

@@ -1,10 +1,7 @@
 //! Which of its peers a node must hear from after a long absence: see `placement/keepers.rs`.
 
-mod contacts;
-
-use super::{Env, Peers, routes::Routes};
+use super::{Peers, routes::Routes};
 use crate::{Settings, records};
-use contacts::Contacts;
 use oncekv_placement::keepers::{Keepers, Quarters, are_too_few};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Store, View};
@@ -12,7 +9,6 @@ use oncekv_types::{Epoch, NodeId};
 use std::collections::BTreeSet;
 
 pub struct Roll {
-    pub contacts: Contacts,
     quarters: Quarters,
     /// Nodes that a recovery here went on without. Were they counted, a restart would have the survivors wait for them.
     given_up: BTreeSet<NodeId>,
@@ -29,7 +25,6 @@ impl Roll {
         let (quarters, given_up) = (records::load_quarters(view)?, records::load_given_up(view)?);
         let (introduced, keepers) = Default::default();
         Ok(Self {
-            contacts: Contacts::load(view)?,
             quarters,
             given_up,
             introduced,
@@ -104,20 +99,5 @@ impl Roll {
         for node in Vec::from_iter(peers.iter().map(|(node, _)| node).filter(is_idle)) {
             peers.watch(node);
         }
-    }
-}
-
-impl Env {
-    /// Call each second. `is_confirmed` says whether all replicas here know that their ranges still exist.
-    pub fn update_contacts(&mut self, is_confirmed: bool) {
-        if let Some(now) = self.clock.settled_time() {
-            let takes_part = is_confirmed && self.peers.progress.is_closed();
-            self.roll.contacts.update(&mut self.store.0, &mut self.peers, now, takes_part);
-        }
-    }
-
-    /// For a checkpoint that is about to start.
-    pub fn save_contacts(&mut self) {
-        self.roll.contacts.save(&mut self.store.0);
     }
 }

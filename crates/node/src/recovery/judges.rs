@@ -91,11 +91,6 @@ async fn hear_judgement(cx: &Cx, node: NodeId) -> Served<bool> {
     Ok(true)
 }
 
-/// Whether it had long been silent, and has had time to answer this process.
-pub(super) fn is_still_silent(env: &Env, node: NodeId) -> bool {
-    env.roll.contacts.is_long_silent(node) && env.peers.is_silent_for(node, Duration::from_secs(2))
-}
-
 /// The nodes that are down, and that a replica here waits for.
 pub fn awaited(replicas: &Replicas, env: &Env) -> Vec<NodeId> {
     let waits = is_needed(replicas, env);

@@ -4,10 +4,8 @@
 //! the node has asked its peers what has become of the range, and one of these holds:
 //!
 //! - The node was away for less than [`LONG_ABSENCE`], which is less than `recover` waits.
-//! - Every other member has answered, so the one that an operator would have kept has too. In case there was none to
-//!   keep, so have enough of the nodes which any of them knows that `recover` would have told one (`env/roll.rs`).
-//! - The same, but for members that had long been silent before, if a node answers that has run all the while. `recover`
-//!   could not have given that one up, and so would have told it.
+//! - Every other voter has answered, and so have enough of the nodes which any of them knows that `recover` would have told
+//!   one (`env/roll.rs`). A member with no vote counts as any other node, as it would once repair had removed it.
 //! - A member answers whose own replica is not silent.
 //!
 //! A node that an operator has excused counts as having answered. A node that has kept its witness through a long absence
@@ -15,7 +13,7 @@
 //!
 //! Later it asks the same about any range that has no leader. See `journal/given-up-nodes.md`.
 
-use super::{force, judges::is_still_silent, successors};
+use super::{force, successors};
 use crate::{
     Now,
     cx::Cx,
@@ -51,7 +49,6 @@ pub fn notice_pause(replicas: &mut Replicas, env: &mut Env, now: Now) {
     if now.moment - env.now.moment >= LONG_ABSENCE || env.clock.take_first_leap() >= WAIT - LONG_ABSENCE {
         replicas.unconfirm_all();
         env.end_long_pause();
-        env.roll.contacts.note_long_pause();
     }
 }
 
@@ -125,12 +122,9 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
         }
     }
     cx.env(|env| env.roll.set_introduced(named));
-    let misses_member = cx.with(|replicas, env| awaited(replicas, env).iter().any(|it| is_still_silent(env, it.node)));
-    let asked = answered.intersection(&informants).filter(|_| misses_member);
-    let one_has_stayed = try_join_all(asked.map(|&node| has_stayed(cx, node))).await?.contains(&true);
     let was_away_briefly = round.ends_brief_absence(cx);
     let denials = &successors::ask(cx, cx.with(|replicas, env| ranges_of_members(replicas, env, &answered))).await?;
-    let answers = &Answers { answered, informants, introduced, one_has_stayed };
+    let answers = &Answers { answered, informants, introduced };
     let settle = |range| async move {
         let has_no_successor = cx.with(|replicas, env| {
             replicas.get(range).is_some_and(|own| denials.cover(range, &other_members(own, env), env))
@@ -154,19 +148,11 @@ struct Answers {
     informants: BTreeSet<NodeId>,
     /// The fellow members whose peers this node has met.
     introduced: BTreeSet<NodeId>,
-    /// One of the informants has run since before this node's absence.
-    one_has_stayed: bool,
-}
-
-async fn has_stayed(cx: &Cx, node: NodeId) -> Served<bool> {
-    let reply = survive(cx.call(node, Op::Contacts(None), cx.now() + FIND_WITHIN).await)?;
-    let Some(Reply::Contacts { unpaused_boot: Some(boot), .. }) = reply else { return Ok(false) };
-    Ok(cx.env(|env| env.roll.contacts.has_run_beside(node, boot)))
 }
 
 /// Those that have answered know of no range that has taken its place.
 async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool> {
-    let Answers { answered, informants, introduced, one_has_stayed } = answers;
+    let Answers { answered, informants, introduced } = answers;
     let Some(mut others) = cx.with(|replicas, env| replicas.get(range).map(|own| other_members(own, env))) else {
         return Ok(false);
     };
@@ -176,8 +162,7 @@ async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool
         |node| (was_asked(node) && answered.contains(&node)) || unrecorded.iter().flatten().any(|&it| it == node);
     let has_heard_all = |env: &mut Env| {
         let is_excused = |node| env.peers.is_excused(node);
-        let is_spared = |node| is_excused(node) || (*one_has_stayed && is_still_silent(env, node));
-        others.iter().all(|member| introduced.contains(&member.node) || is_spared(member.node))
+        others.iter().all(|it| !it.role.votes() || introduced.contains(&it.node) || is_excused(it.node))
             && env.roll.is_heard(&env.peers, |node| has_answered(node) || is_excused(node))
     };
     if cx.env(has_heard_all) {
@@ -249,17 +234,15 @@ fn other_members(replica: &Replica, env: &Env) -> Vec<Member> {
     latest.members.iter().filter(|member| member.node != env.id).copied().collect()
 }
 
-/// The members that are down, and that silent replicas here wait for.
+/// The voters that are down, and that silent replicas here wait for.
 pub fn awaited(replicas: &Replicas, env: &Env) -> Vec<Member> {
     let members = replicas.unconfirmed().flat_map(|replica| other_members(replica, env));
-    members.filter(|member| !env.peers.is_up(member.node)).collect()
+    members.filter(|member| member.role.votes() && !env.peers.is_up(member.node)).collect()
 }
 
-/// Whether a silent replica here has all its fellow members up, excused or long silent.
+/// Whether a silent replica here has all its fellow voters up or excused.
 fn needs_strangers(replicas: &Replicas, env: &Env) -> bool {
-    let is_there = |&Member { node, .. }: &Member| {
-        env.peers.is_up(node) || env.peers.is_excused(node) || is_still_silent(env, node)
-    };
+    let is_there = |it: &Member| !it.role.votes() || env.peers.is_up(it.node) || env.peers.is_excused(it.node);
     replicas.unconfirmed().any(|replica| other_members(replica, env).iter().all(is_there))
 }
 

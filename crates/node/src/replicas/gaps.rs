@@ -67,9 +67,6 @@ pub(super) fn tick(replicas: &Replicas, env: &mut Env) {
     }
     // In this order, so that no checkpoint has a disk that lacks nothing, but still asks about the epoch in which it did.
     env.tick_progress(|| out_of_doubt(replicas));
-    if env.peers.tick().is_multiple_of(10) {
-        env.update_contacts(replicas.unconfirmed().next().is_none());
-    }
     if env.peers.tick() % COMPLAIN_EVERY_TICKS != COMPLAIN_FIRST_AT_TICK {
         return;
     }

@@ -292,7 +292,7 @@ impl Services {
             Op::ListItems { source, from, end, after } => self.snapshots.list_items(source, from, end, after).await,
             Op::Contacts(question) => Ok(self.cx.env(|env| {
                 let judgement = question.and_then(|(asker, progress)| env.heard_progress.on_ping(asker, progress));
-                env.roll.contacts.describe(&env.peers, judgement)
+                Reply::Contacts { heard: Default::default(), unpaused_boot: None, judgement }
             })),
             Op::Incarnations(ranges) => {
                 Ok(self.cx.with(|replicas, env| recovery::successors::known_incarnations(replicas, env, &ranges)))

@@ -280,7 +280,7 @@ fn a_cold_start_waits_twenty_seconds_for_a_single_stranger_of_five() {
 }
 
 #[test]
-fn two_that_reboot_together_wait_for_a_long_stopped_third_only_if_no_other_node_has_stayed() {
+fn two_that_reboot_together_do_not_wait_for_a_third_that_has_lost_its_vote() {
     for others_stay in [true, false] {
         tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
             spread_keys(cluster);
@@ -295,10 +295,7 @@ fn two_that_reboot_together_wait_for_a_long_stopped_third_only_if_no_other_node_
             cluster.nodes().filter(reboots).for_each(|node| cluster.cut_power(node));
             cluster.nodes().filter(reboots).for_each(|node| cluster.start(node));
             cluster.sleep(secs(25));
-            match others_stay {
-                true => assert_eq!(version(cluster.get(a, "k")), written),
-                false => assert_eq!(cluster.get(a, "k"), Err(Error::Unavailable)),
-            }
+            assert_eq!(version(cluster.get(a, "k")), written);
         });
     }
 }

@@ -59,10 +59,12 @@ fn once_a_node_has_been_silent_for_a_minute_the_others_may_reboot_in_turn() {
             }
 
             // Members that reboot together can't tell for how long they were away, and so whether it was recovered.
+            // One node of five is too few for that.
             let is_shared = |key: &String| route(cluster, &Key::user(key).unwrap()).range.suspended().count() == 1;
             let key = (0..40).map(Load::key).find(is_shared).unwrap();
             cluster.nodes().filter(|&node| node != 1).for_each(|node| reboot(cluster, node));
-            assert_eq!(cluster.get(0, &key), Err(Error::Unavailable));
+            cluster.sleep(secs(25));
+            assert_eq!(cluster.get(0, &key).err(), (nodes == 3).then_some(Error::Unavailable));
 
             // Once it is back, any two of three serve again.
             cluster.start(1);

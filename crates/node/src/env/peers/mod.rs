@@ -301,11 +301,6 @@ impl Peers {
         self.is_silent_for(node, time) && self.all.get(&node).is_some_and(is_sought)
     }
 
-    /// Whether it has pinged this node lately.
-    pub(super) fn is_calling(&self, node: NodeId) -> bool {
-        self.all.get(&node).is_some_and(|peer| self.tick < peer.calls_until)
-    }
-
     /// Those that it misses, each with the time for which it has.
     pub fn silences(&self) -> impl Iterator<Item = (NodeId, Duration)> {
         let missed = self.all.keys().filter(|&&node| self.is_missed_for(node, TICK * DOWN_AFTER_TICKS as u32));
