@@ -52,7 +52,7 @@ struct Census<'a> {
     /// Whether every range so far has a leader.
     all_led: bool,
     /// The keys that can't be read, and the nodes that they wait for.
-    outages: Vec<(Span, Vec<String>)>,
+    outages: Vec<(Span, Vec<String>, bool)>,
 }
 
 /// `unanswered` are nodes that count as down, whenever they last reported.
@@ -224,7 +224,10 @@ impl<'a> Census<'a> {
             let absent = replicas.iter().filter(|replica| !replica.present).map(|replica| &self.rows[replica.row]);
             // A node that is up, but may not vote yet, is itself waiting for those that are down.
             let down = absent.filter(|row| !row.status.up).map(|row| row.status.name.clone());
-            self.count_outage(descriptor.span.clone(), down.collect(), range.measured);
+            let down = down.collect();
+            let is_up = |node| of(node).is_some_and(|it| self.rows[it.row].status.up);
+            let lacks_voters = !descriptor.has_quorum(is_up) && descriptor.voters().any(is_up);
+            self.count_outage(descriptor.span.clone(), down, lacks_voters, range.measured);
         }
     }
 
@@ -240,12 +243,12 @@ impl<'a> Census<'a> {
             if splitting(&gap) {
                 self.all_led &= down.is_empty();
             } else {
-                self.count_outage(gap, down, false);
+                self.count_outage(gap, down, false, false);
             }
         }
     }
 
-    fn count_outage(&mut self, span: Span, mut nodes: Vec<String>, is_measured: bool) {
+    fn count_outage(&mut self, span: Span, mut nodes: Vec<String>, lacks_voters: bool, is_measured: bool) {
         // The system range has no keys that count.
         if !is_measured && span != Span::system() {
             *self.status.ranges_uncounted.get_or_insert(0) += 1;
@@ -253,8 +256,10 @@ impl<'a> Census<'a> {
         self.status.ranges_unavailable += 1;
         nodes.sort();
         match self.outages.last_mut() {
-            Some((last, same)) if last.end == span.start && *same == nodes => last.end = span.end,
-            _ => self.outages.push((span, nodes)),
+            Some((last, same, lacks)) if last.end == span.start && (&*same, *lacks) == (&nodes, lacks_voters) => {
+                last.end = span.end
+            }
+            _ => self.outages.push((span, nodes, lacks_voters)),
         }
     }
 
@@ -272,7 +277,8 @@ impl<'a> Census<'a> {
             (0, _) => Health::Degraded,
             _ => Health::Unavailable,
         };
-        let outages = self.outages.iter().flat_map(|(span, nodes)| Outage::of(span, nodes));
+        let outages =
+            self.outages.iter().flat_map(|(span, nodes, lacks_voters)| Outage::of(span, nodes, *lacks_voters));
         status.unavailable = outages.take(MOST_OUTAGES).collect();
         // By length first, so that n10 follows n9.
         status.nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));

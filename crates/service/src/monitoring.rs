@@ -117,6 +117,10 @@ pub struct Outage {
     /// Its members that are down.
     #[n(3)]
     pub waits_for: Vec<String>,
+    /// Some of its voters are up, and make no majority, so no vouch can help.
+    #[cbor(n(4), default, skip_if = "oncekv_types::format::is_default")]
+    #[serde(default, skip_serializing_if = "oncekv_types::format::is_default")]
+    pub lacks_voters: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -135,7 +139,7 @@ pub enum Affected {
 
 impl Outage {
     /// One for each [`Space`] that the span touches.
-    pub fn of(span: &Span, waits_for: &[String]) -> impl Iterator<Item = Self> {
+    pub fn of(span: &Span, waits_for: &[String], lacks_voters: bool) -> impl Iterator<Item = Self> {
         let spaces = [
             (Space::System, Affected::ClusterRecords),
             (Space::Internal, Affected::Pieces),
@@ -146,7 +150,7 @@ impl Outage {
             let part = span.intersection(&whole);
             let bound = |key: &Key| (of == Affected::Keys && *key != whole.end).then(|| key.name().into_owned());
             let (start, end) = (bound(&part.start).unwrap_or_default(), bound(&part.end));
-            (!part.is_empty()).then(|| Self { of, start, end, waits_for: waits_for.into() })
+            (!part.is_empty()).then(|| Self { of, start, end, waits_for: waits_for.into(), lacks_voters })
         })
     }
 
@@ -157,7 +161,7 @@ impl Outage {
         }
         let end = self.end.as_ref().map_or(Key::END, |end| Key::new(Space::User, end));
         let span = Span { start: Key::new(Space::User, &self.start), end }.intersection(allowed);
-        Self::of(&span, &self.waits_for).next()
+        Self::of(&span, &self.waits_for, self.lacks_voters).next()
     }
 }
 
@@ -177,7 +181,7 @@ mod tests {
     #[test]
     fn a_caller_sees_no_bound_outside_its_prefix() {
         let user = |name| Key::new(Space::User, name);
-        let outage = Outage::of(&Span { start: user("ada/secret"), end: user("bob/m") }, &[]).next().unwrap();
+        let outage = Outage::of(&Span { start: user("ada/secret"), end: user("bob/m") }, &[], false).next().unwrap();
         let seen = |prefix| outage.within(&Span::prefix(user(prefix))).map(|it| (it.start, it.end.unwrap()));
         assert_eq!([seen("bob/"), seen("cy/")], [Some(("bob/".into(), "bob/m".into())), None]);
     }

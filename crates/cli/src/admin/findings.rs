@@ -74,7 +74,7 @@ impl Findings {
             findings.add(problem, Some("wait; such writes are taken again about six minutes after `recover`".into()));
         }
         if status.ranges_unavailable > 0 {
-            findings.steps.extend(vouch(status));
+            findings.steps.extend(take_over(status).or_else(|| vouch(status)));
             let step = if status.nodes.iter().all(|node| node.up && has_lost_keys(node)) {
                 "preview `oncekv recover`; no index is intact, so keys that all of them lack won't return by themselves"
             } else {
@@ -170,10 +170,19 @@ impl Findings {
     }
 }
 
+/// The step for ranges that have only two voters, and lack one of those. It ends the other waits for that node too.
+fn take_over(status: &ClusterStatus) -> Option<String> {
+    let lacking = status.unavailable.iter().filter(|outage| outage.lacks_voters && outage.waits_for.len() == 1);
+    let names = Vec::from_iter(BTreeSet::from_iter(lacking.map(|outage| &*outage.waits_for[0]))).join(", ");
+    (!names.is_empty()).then(|| {
+        format!("if {names} can't be started, start a node with an empty folder under that name; no vouch can help")
+    })
+}
+
 /// The step for ranges that lack only one member, or none, and so wait for another reason than a lost majority.
 fn vouch(status: &ClusterStatus) -> Option<String> {
     let down = Vec::from_iter(status.nodes.iter().filter(|node| !node.up));
-    let may_help = status.unavailable.iter().any(|outage| outage.waits_for.len() <= 1);
+    let may_help = status.unavailable.iter().any(|outage| outage.waits_for.len() <= 1 && !outage.lacks_voters);
     let first = down.first().filter(|_| may_help)?;
     let absent = match down.len() > MOST_NODES && !first.zone.is_empty() && down.iter().all(|it| it.zone == first.zone)
     {

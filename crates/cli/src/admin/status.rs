@@ -333,7 +333,18 @@ mod tests {
             ClusterStatus { health: Health::Unavailable, complete: false, ranges_unavailable: 12, ..healthy() };
         status.nodes[1..].iter_mut().for_each(|node| (node.up, node.silent_seconds) = (false, 9));
         let span = Span { start: Key::default(), end: Key::new(Space::User, "m\x1b") };
-        status.unavailable = Outage::of(&span, &["n2".into(), "n3".into()]).collect();
+        status.unavailable = Outage::of(&span, &["n2".into(), "n3".into()], true).collect();
         insta::assert_snapshot!(render(&status));
+    }
+
+    #[test]
+    fn an_empty_node_is_advised_in_place_of_a_vouch_where_one_of_only_two_voters_is_down() {
+        let mut status = ClusterStatus { health: Health::Unavailable, ranges_unavailable: 12, ..healthy() };
+        status.nodes[2].up = false;
+        for lacks_voters in [false, true] {
+            status.unavailable = Outage::of(&Span::all(), &["n3".into()], lacks_voters).collect();
+            let advised = ["node vouch n3", "a node with an empty folder"].map(|it| render(&status).contains(it));
+            assert_eq!(advised, [!lacks_voters, lacks_voters]);
+        }
     }
 }

@@ -127,7 +127,8 @@ fn without_placement_the_nodes_own_reports_give_the_verdict() {
     story.metrics[1].replicas_recovering = 1;
     let status = status(&story, &[0, 1]);
     assert_eq!((status.health, status.complete), (Health::Unavailable, false));
-    let all_keys = Outage { of: Affected::Keys, start: "".into(), end: None, waits_for: vec!["n2".into()] };
+    let all_keys =
+        Outage { of: Affected::Keys, start: "".into(), end: None, waits_for: vec!["n2".into()], lacks_voters: false };
     assert_eq!(status.unavailable.last(), Some(&all_keys));
 }
 
@@ -272,4 +273,5 @@ fn an_outage_names_the_voter_that_died_while_another_member_was_suspended() {
     let reports = [0, 2].map(|node| story.reporters[node].full_report(story.metrics[node].clone()));
     let status = status_from_reports(settings(), &routes, (0..3).map(info).collect(), reports.into());
     assert_eq!((status.health, &*status.unavailable[0].waits_for), (Health::Unavailable, &["n1".to_owned()][..]));
+    assert!(status.unavailable[0].lacks_voters);
 }

@@ -108,6 +108,7 @@ pub fn status() -> ClusterStatus {
             start: "a".into(),
             end: Some("z".into()),
             waits_for: vec!["n".into()],
+            lacks_voters: false,
         }],
         repair_starts_in_seconds: Some(10),
         history: vec![RequestSample {
