@@ -94,3 +94,15 @@ but for one history, in which the operator's word is now untrue.
 
 n1 and n3 have the same disks, memory and clocks in both. A refusal is safe in both, but breaks the promise that two of three serve, with nothing but crashes. The second needs an operator's command. So that command has the
 condition instead, as `recover` does: for a disk that has moved, the missing nodes must be stopped. It checks that as far as it can, by calling their addresses for clients.
+
+## Fast clocks that are set back beside a rollback
+
+| History | The right answer |
+|---|---|
+| All nodes stop at noon, and start at 12:01. At 12:10 a client names 12:05, when it read the present value | The date passes |
+| All disks are copied at noon. The clocks leap five minutes ahead, a put is dated 12:05, and a client reads it. The disks go back, the clocks are set right, and at 12:10 that client names 12:05 | It fails |
+
+The disks and clocks are the same in both. A refusal is safe in both, but then no date other than an object's own could ever pass for an object from before a restart, and `If-Unmodified-Since` with the present would always fail.
+The second history needs old copies of all disks or `recover`, which are beyond the fault model.
+
+The same goes for a date that a client gave the undone value, if it is that of the value before, or if it lay ahead and was taken from a listing.

@@ -25,12 +25,20 @@ The round's last check of the core found a third: the marks left out a value tha
 
 The simulator's check of stamps now lets a get, and only a get, doubt more dates than the row does. It judges by the least that it has seen.
 
-**Still open.** A rollback of all disks, to copies that were made between two puts of one key in one second. The fix would deny each range's last objects their own `Last-Modified` after every restart of a single node,
-until they are put again. Their downloads could then never resume by date. We judged that worse, since a rollback of all disks is beyond the promises.
+**What that left open.** A rollback of all disks, to copies that were made between two puts of one key in one second. The fix would deny each range's last objects their own `Last-Modified` after every restart of a single node.
+A recovery with too little room for its marks. And an undone date that was ahead of the clocks.
 
-An undone date that is ahead of the clocks still passes too: one that a client gave, or from clocks that have since been set back. No survivor has a bound on it. The safe rule is to pass only an item's own date,
-but a write never passes with that. So no write with a date would pass for any object from before a restart.
+**Blind spans,** from format 7 on. Each range stores the time of its last entry. Its first entry after a stop of all nodes, or a recovery, adds the span from 3 s before that, and no date in a span passes. It needs no room in the index.
 
-**Tests.** The stories in `dates/undone.rs`. Three are expected to fail. The others were seen to fail, but for the first, whose writes were seen to pass wrongly only on real processes.
+- A range logs one empty entry 4 to 5 s after its last write. So only objects from its last seconds before a stop lose their own dates.
+- It keeps 16 spans. To drop the oldest would be unsafe, and to join any two would cost a node that restarts daily nearly all its dates. So a span that no write came just before is *quiet*, and those are joined first.
+- Answers show no `Last-Modified` that lies ahead, as HTTP demands. They show 3 s before the present, since the key's next value may get the present second.
+
+The marks stay for keys that are known to have lost an earlier write, where a span would reach back too far, and for ranges in format 6. If they find no room, the span does reach back.
+The leader's read before a write stays too: without it, no write with a date could pass during an upgrade.
+
+[One limit](../limits.md#fast-clocks-that-are-set-back-beside-a-rollback) is left.
+
+**Tests.** The stories in `dates/undone.rs`, and `a_last_modified_that_lies_ahead_is_not_shown`.
 
 **Cost.** One more look-up of the key's replica for each get, and one read for each write with a date. After a restart of all nodes, a date between an object's own and that restart gets a needless 200 or 412.

@@ -25,7 +25,7 @@ use futures_util::future::{Either, ready};
 use oncekv_replication::{Surroundings, confirmed_commit};
 use oncekv_service::Response;
 use oncekv_storage::{Located, Record, View};
-use oncekv_types::{ByteRange, ClusterTime, Error, Item, Key, NodeId, RangeId, Selector, Span, Stamp, Value};
+use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Selector, Span, Value};
 use oncekv_wire::{ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
@@ -87,28 +87,9 @@ pub async fn get(
     let cx = sources.cx;
     let mut response = get_stored(sources, caller, key.clone(), room_bytes, range).await?;
     if let Response::Found { item, .. } = &mut response {
-        cx.with(|replicas, env| replicas.owner(&key).into_iter().for_each(|own| allow_for_lost_values(own, env, item)));
+        cx.with(|replicas, env| replicas.owner(&key).into_iter().for_each(|own| own.doubt_dates(env, item)));
     }
     Ok(response)
-}
-
-/// A forced recovery, or a stop in which the disks were put back, may have undone later values of the key. Clients may have their dates.
-fn allow_for_lost_values(own: &crate::replicas::Replica, env: &crate::env::Env, item: &mut Item) {
-    let (range, stamps) = (own.range(), own.stamps());
-    let unix_ms_at = |time: ClusterTime| env.today_unix_ms().saturating_sub(env.clock.time().0.saturating_sub(time.0));
-    // A batch that was under way gives its values a new stamp, and the date that they had.
-    let is_before = |end: Stamp| item.stamp() < end || item.modified_unix_ms < unix_ms_at(end.reached_at());
-    // A merged range doesn't say which keys were recovered, or when. But each recovery raises the fence.
-    let is_recovered =
-        oncekv_types::era(range.generation) > 0 && is_before(range.recovered_at.unwrap_or(stamps.mirror_fence));
-    let until_recovery = is_recovered.then_some(stamps.erased.read_unix_s);
-    let resumed = env.resumed_after(Stamp(0)).filter(|&resumed| is_before(Stamp::at(resumed)));
-    let until_stop = resumed.map(|resumed| unix_ms_at(resumed).div_ceil(1000) + 1);
-    let unix_s = until_recovery.max(until_stop).unwrap_or(0);
-    if unix_s > item.modified_unix_ms / 1000 && item.is_unmodified_since(unix_s) {
-        let unstamped = oncekv_types::Stamped { shares_date: item.shares_date(), ..Default::default() };
-        item.stamped.get_or_insert(unstamped).past.read_unix_s = unix_s;
-    }
 }
 
 async fn get_stored(

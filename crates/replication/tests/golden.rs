@@ -75,6 +75,7 @@ fn an_entry_that_is_dated_as_it_applies() {
         resumed: None,
         rules: None,
         run: None,
+        notes_blind_spans: false,
     };
     let first = EntryTime {
         skips_tombstones: true,
@@ -259,6 +260,14 @@ fn the_delays_of_writes() {
     let (mut golden, delays) = (Golden::default(), oncekv_types::CommitDelays::of(3..=7, 4));
     golden.record(oncekv_types::Stamps { delays: Some(delays.clone()), ..Default::default() });
     golden.record(oncekv_types::Stamps { own_delays: Some(delays), ..Default::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_blind_spans_of_a_range() {
+    let (mut golden, mut blind) = (Golden::default(), oncekv_types::BlindSpans::beginning_at(5000));
+    blind.add(blind.until(6000, Stamp(7)));
+    golden.record(oncekv_types::Stamps { blind: Some(blind), ..Default::default() });
     insta::assert_snapshot!(golden);
 }
 

@@ -85,11 +85,17 @@ impl Sightings {
                     first.0.stamp = *sighting.get_mut().other_stamp.get_or_insert(now.0.stamp);
                 }
                 let (was_get, least) = (sighting.get().is_get, first.0.past.read_unix_s.min(now.0.past.read_unix_s));
+                let is_shared = first.0.shares_date && now.0.shares_date;
                 for (seen, _) in [(&mut first, was_get), (&mut now, is_get)].into_iter().filter(|it| it.1) {
-                    seen.0.past.read_unix_s = least;
+                    (seen.0.past.read_unix_s, seen.0.shares_date) = (least, is_shared);
                 }
                 sighting.get_mut().is_get &= is_get;
-                sighting.get_mut().item.stamped.iter_mut().for_each(|it| it.past.read_unix_s = least);
+                sighting
+                    .get_mut()
+                    .item
+                    .stamped
+                    .iter_mut()
+                    .for_each(|it| (it.past.read_unix_s, it.shares_date) = (least, is_shared));
                 assert!(first == now, "wrong stamp: {key:?} had {first:?}, and has {item:?}");
             }
         }

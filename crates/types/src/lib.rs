@@ -6,6 +6,7 @@
 mod arrival;
 mod attributes;
 mod batch;
+mod blind;
 mod brief;
 mod buffer;
 mod bundles;
@@ -49,6 +50,7 @@ mod write;
 pub use arrival::*;
 pub use attributes::*;
 pub use batch::*;
+pub use blind::{BlindSpan, BlindSpans};
 pub use brief::*;
 pub use buffer::*;
 pub use bundles::*;

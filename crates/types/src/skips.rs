@@ -109,6 +109,7 @@ fn merges_of_ranges_that_were_idle_for_different_times_leave_one_skip_for_each_s
                 resumed,
                 rules: None,
                 run: None,
+                notes_blind_spans: false,
             });
         }
         stamps

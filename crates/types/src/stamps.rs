@@ -3,7 +3,10 @@
 //! Invariant: a key's next change has a greater stamp than its range has now. The log alone decides that. The cluster's time
 //! only keeps the stamps of different ranges near each other, so a stamp is no date, and doesn't order two ranges.
 
-use crate::{ClusterTime, FolderDigest, Past, PurgedFolders, Skips, Span, format::is_default, timeouts::LONGEST_PAUSE};
+use crate::{
+    BlindSpans, ClusterTime, FolderDigest, Past, PurgedFolders, Skips, Span, format::is_default,
+    timeouts::LONGEST_PAUSE,
+};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +79,9 @@ pub struct EntryTime {
     /// Format 6. With `resumed`, a random number that the nodes share from then on. A merge with a range that has no stamps has it too.
     #[n(6)]
     pub run: Option<u16>,
+    /// Format 7, until the range has its [`Stamps::blind`].
+    #[cbor(n(8), default, skip_if = "is_default")]
+    pub notes_blind_spans: bool,
 }
 
 /// A range's part. All its replicas have the same at each entry, but for `own_delays`.
@@ -129,6 +135,9 @@ pub struct Stamps {
     /// Format 7. How late this replica, or the one that it was copied from, has applied writes.
     #[n(18)]
     pub own_delays: Option<crate::CommitDelays>,
+    /// Format 7.
+    #[n(19)]
+    pub blind: Option<BlindSpans>,
     /// Format 6. The latest end of a skip that a merge has dropped, with none of the same stop left.
     #[cbor(n(20), default, skip_if = "is_default")]
     pub dropped_skip_end: Stamp,
@@ -159,6 +168,12 @@ impl Stamps {
             let end = Stamp(resumed.0 + u64::from(time.run.map_or(time.unix_ms as u16, |run| run | IS_OF_RUN)))
                 .min(self.last);
             self.skips = self.skips.and(Skips::between(before, end));
+            let resumed_unix_ms = time.unix_ms.saturating_sub(time.cluster.0.saturating_sub(resumed.reached_at().0));
+            self.blind.iter_mut().for_each(|blind| blind.add(blind.until(resumed_unix_ms, resumed)));
+        }
+        match &mut self.blind {
+            Some(blind) => blind.note_entry(time.unix_ms),
+            None => self.blind = time.notes_blind_spans.then(|| BlindSpans::beginning_at(time.unix_ms)),
         }
         self.cover_format_4(time, before, self.last);
     }
@@ -226,6 +241,7 @@ impl Stamps {
         Self {
             delays: self.delays.take(),
             own_delays: self.own_delays.take(),
+            blind: self.blind.take().into_iter().chain(other.blind.take()).reduce(BlindSpans::and),
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
             purged: (!purged.is_empty()).then_some(purged),
@@ -261,6 +277,7 @@ mod tests {
             resumed: None,
             rules: None,
             run: None,
+            notes_blind_spans: false,
         }
     }
 

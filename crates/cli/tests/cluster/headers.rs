@@ -150,6 +150,19 @@ fn a_keyed_write_that_is_dated_ahead_is_refused() {
 }
 
 #[test]
+fn a_last_modified_that_lies_ahead_is_not_shown() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, key) = (cluster.node(1), crate::http::Node::OPEN);
+    assert_eq!(node.s3(key, "PUT", "/docs", &[], b"").status, 200);
+    assert_eq!(node.send("PUT", &kv("docs/k"), &[("Oncekv-Modified", "2999-01-01T00:00:00Z")], b"x").status, 200);
+    for answer in [node.get(&kv("docs/k")), node.s3(key, "HEAD", "/docs/k", &[], b"")] {
+        let shown = answer.header("last-modified");
+        assert!(!shown.contains("2999"), "{shown}");
+        assert_eq!(node.s3(key, "GET", "/docs/k", &[("if-modified-since", shown)], b"").status, 200);
+    }
+}
+
+#[test]
 fn rclone_is_told_the_md5_of_a_large_value_that_came_through_http() {
     let cluster = Cluster::start("--nodes 1");
     let (node, key) = (cluster.node(1), crate::http::Node::OPEN);

@@ -10,7 +10,7 @@ use super::{
 use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Reshape};
 use oncekv_storage::{Place, Result};
-use oncekv_types::{AsOf, Descriptor, Position, RangeId};
+use oncekv_types::{AsOf, BlindSpans, Descriptor, Position, RangeId};
 use oncekv_wire::Merge;
 
 pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
@@ -65,6 +65,9 @@ pub(super) fn apply(
     // Its replicas need not all apply what follows the freeze, so that must change nothing.
     if let Some(time) = time.as_ref().filter(|_| !replica.is_frozen()) {
         replica.stamps.advance(time);
+        if matches!(command, Command::Write(_)) {
+            replica.stamps.blind.iter_mut().for_each(BlindSpans::note_write);
+        }
     }
     if is_void(replica, &command, time.is_some()) {
         env.store.writable(custody).discard(place);

@@ -17,9 +17,9 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_service::Setback;
 use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
-    AsOf, Attributes, BatchOutcome, Blob, Descriptor, Error, Generation, Item, Key, LogIndex, Member, Outcome, Past,
-    Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space, Span, Stamp, Stamps, Term, Value,
-    recovered_rules_key, unconfirmed_rules_key,
+    AsOf, Attributes, BatchOutcome, BlindSpan, BlindSpans, Blob, Descriptor, Error, Format, Generation, Item, Key,
+    LogIndex, Member, Outcome, Past, Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space, Span, Stamp,
+    Stamps, Term, Value, recovered_rules_key, unconfirmed_rules_key,
 };
 use oncekv_wire::{Merge, RangeState, RowKind};
 use rand::RngExt;
@@ -58,6 +58,9 @@ pub fn refound(
     if replicas.owners_within(&lost.span).any(outdated) || is_in_the_way(replicas, lost) {
         return Err(Error::Unavailable.into());
     }
+    // Before the rest of the log is applied. The others may have gone on under another leader, while this one logged that.
+    let last_entry = |it: &Descriptor| replicas.get(it.id)?.stamps.blind.as_ref().map(BlindSpans::last_entry_unix_ms);
+    let known_unix_ms = replicas.owners_within(&lost.span).map(last_entry).min().flatten();
     let is_merged = !has_complete_copy(replicas, &lost.span);
     if is_merged {
         remains.absences.drop_ended(env.store.writable(replicas.custody), &lost.span, &mut remains.stopgaps)?;
@@ -109,8 +112,15 @@ pub fn refound(
     remains.name_traces(env.store.view())?;
     let intents = adopt_intents(replicas, env, &lost.span, remains, is_merged)?;
     let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch(), stand_in: None }];
-    let stamps = stamps_after_loss(env, &lost.span, Stamps { intents, ..remains.stamps.clone() })?;
-    remains.mark_shared_dates(env.store.writable(replicas.custody), &lost.span)?;
+    let mut stamps = stamps_after_loss(env, &lost.span, Stamps { intents, ..remains.stamps.clone() })?;
+    let unmarked_unix_ms =
+        remains.mark_shared_dates(env.store.writable(replicas.custody), &lost.span, known_unix_ms.is_none())?;
+    if env.formats.active() >= Format::SEVENTH {
+        let now_unix_ms = env.today_unix_ms();
+        let from_unix_ms = known_unix_ms.into_iter().chain(unmarked_unix_ms).fold(now_unix_ms, u64::min);
+        let blind = stamps.blind.get_or_insert_with(|| BlindSpans::beginning_at(now_unix_ms));
+        blind.add(BlindSpan::new(from_unix_ms, now_unix_ms, stamps.last));
+    }
     env.forget_saved_rules();
     let recovered_at = Some(stamps.last);
     let state = RangeState {
@@ -183,6 +193,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         intents: known.intents,
         delays: known.delays,
         own_delays: known.own_delays,
+        blind: known.blind,
         skips: skipped.into_iter().fold(known.skips, Skips::and),
         dropped_skip_end: known.dropped_skip_end,
         // A purge that was under way has to be run again anyway, since deleted keys may be back.

@@ -8,6 +8,7 @@ mod absences;
 mod absent;
 mod apply;
 pub mod batches;
+mod blind;
 pub mod briefs;
 mod changes;
 pub mod contest;

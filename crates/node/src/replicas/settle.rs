@@ -46,6 +46,7 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> EntryTime {
         resumed,
         run: resumed.map(|_| env.uptime.run().id),
         rules: None,
+        notes_blind_spans: env.formats.active() >= oncekv_types::Format::SEVENTH && replica.stamps.blind.is_none(),
     }
 }
 

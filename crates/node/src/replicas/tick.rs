@@ -93,7 +93,12 @@ impl Ticker {
         }
         busy.into_iter().for_each(|range| replicas.touch(range));
         partners.into_iter().for_each(|node| env.peers.watch(node));
-        led.into_iter().for_each(|range| steer::steer(replicas, env, range));
+        for range in led {
+            steer::steer(replicas, env, range);
+            if each_second {
+                super::blind::end_last_write(replicas, env, range);
+            }
+        }
         let limit_bytes = env.settings.retained_log_bytes;
         if retained_bytes > limit_bytes {
             // Each step is small, since the keys of what it trims may have to be noted.

@@ -476,10 +476,12 @@ fn skipped_stamps() {
         resumed,
         rules: None,
         run: None,
+        notes_blind_spans: false,
     };
     golden.record(time);
     let rules = std::num::NonZeroU64::new(1 << 50);
     golden.record(oncekv_types::EntryTime { resumed: None, rules, ..time });
+    golden.record(oncekv_types::EntryTime { notes_blind_spans: true, ..time });
     golden.record(oncekv_types::Stamped { rules, ..Default::default() });
     let run = Some(oncekv_wire::Run { id: 6, vouched_at: ClusterTime(7) });
     golden.record(oncekv_types::EntryTime { run: Some(6), ..time }).record(Vitals { run, ..Vitals::default() });

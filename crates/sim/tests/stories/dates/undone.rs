@@ -135,19 +135,33 @@ fn a_date_that_a_value_shares_with_one_that_a_recovery_has_undone_does_not_hold(
     assert_fails(cluster, kept);
 }
 
-/// An open bug: see `journal/bugs/date-passes-after-recover.md`.
 #[test]
-#[should_panic(expected = "a read passes")]
 fn a_date_that_a_value_shares_with_one_that_a_rollback_has_undone_does_not_hold() {
     let cluster = &mut put_just_now();
     let kept = second(&read(cluster, 0));
     assert_eq!(put_all_disks_back(cluster), kept);
     assert_fails(cluster, kept);
+    version(cluster.put(0, "other", 10));
+    cluster.sleep(secs(10));
+    let images = Vec::from_iter(cluster.nodes().map(|node| cluster.image(node)));
+    go_back_to(cluster, images);
+    assert_fails(cluster, kept);
 }
 
-/// An open bug too. The recovery itself must succeed, though n0's index has no room to mark all of the last writes.
 #[test]
-#[should_panic(expected = "a read passes")]
+fn the_last_value_of_an_idle_range_keeps_its_date_through_many_stops_of_all() {
+    let cluster = &mut put_just_now();
+    for _ in 0..20 {
+        cluster.sleep(secs(6));
+        let images = Vec::from_iter(cluster.nodes().map(|node| cluster.image(node)));
+        go_back_to(cluster, images);
+        version(cluster.put(0, "other", 10));
+    }
+    assert_others_pass(cluster);
+}
+
+/// n0's index has no room to mark all of the last writes.
+#[test]
 fn a_recovery_with_a_short_index_doubts_the_dates_of_all_its_last_writes() {
     let mut shape = Shape { sizes: vec![1, 4, 4], ..Shape::tiny() };
     let storage = &mut shape.settings.storage;
@@ -168,7 +182,7 @@ fn a_recovery_with_a_short_index_doubts_the_dates_of_all_its_last_writes() {
     assert_fails(&mut cluster, kept);
 }
 
-/// An open bug too.
+/// A limit: see "Fast clocks that are set back beside a rollback" in `journal/limits.md`.
 #[test]
 #[should_panic(expected = "a read passes")]
 fn an_undone_date_that_is_ahead_of_the_clocks_does_not_hold_for_the_value_before() {
