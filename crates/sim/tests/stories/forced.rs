@@ -412,6 +412,8 @@ fn the_preview_names_a_key_whose_put_only_a_deposed_leader_has_logged() {
         cluster.script.censor = None;
         cluster.sleep(rescue::WAIT);
         let named = cluster.preview_recovery().unwrap().into_iter().flat_map(|rescue| rescue.unapplied);
+        // It may have led the system range too, and logged one of the cluster's own records.
+        let named = named.filter(|span| !Span::system().covers(span));
         assert_eq!(Vec::from_iter(named), [Span::only(&Key::user("k").unwrap())]);
         cluster.recover_and_accept();
         [second, third].into_iter().for_each(|node| cluster.take_over(node));
