@@ -23,6 +23,8 @@ const DRIFT_DIVISOR: u32 = 8;
 const LEAST_LEAP_MS: u64 = 1000;
 /// The log gets the time no more often.
 const NOTE_EVERY_MS: u64 = 1000;
+/// Times and their lengths are rounded on their way between nodes.
+const AFTER_LAST_ENTRY: Duration = Duration::from_millis(10);
 /// For this long after an absence, a pong that seems fresh may have waited through it.
 const PONGS_MAY_BE_OLD: Duration = Duration::from_secs(2);
 
@@ -81,6 +83,16 @@ impl Clock {
         };
         clock.advance(now.moment);
         clock
+    }
+
+    /// Call at the start, with the time of the disk's last entry. The log has the time only once a second, so with a clock that is a
+    /// little slow this run would seem to have begun before that entry, and its range would miss the stop.
+    pub fn begin_after(&mut self, entry: ClusterTime) {
+        let at_the_earliest = Duration::from_millis(entry.0) + AFTER_LAST_ENTRY + self.moment.0;
+        if self.time < at_the_earliest {
+            self.time = at_the_earliest;
+            self.unshared = Some(self.time());
+        }
     }
 
     pub fn advance(&mut self, moment: Moment) {

@@ -23,6 +23,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     let mut written = Vec::new();
     for proposal in entries.filter_map(|entry| Proposal::decode(&entry.command)) {
         written.extend(proposal.command.footprint().keys.into_iter().cloned());
+        proposal.time.iter().for_each(|time| env.clock.begin_after(time.cluster));
     }
     env.store.writable(replicas.custody).warm_now(written)?;
     let mut saved = records::load_replicas(env.store.view())?;
@@ -30,6 +31,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     let replay = Replay::foresee(&env.store, &saved);
     for SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated, log_end } in saved {
         let range = state.range.id;
+        env.clock.begin_after(state.stamps.last.reached_at());
         if records::ballot(&env.store, range).is_some_and(|ballot| ballot.replica > id) {
             // It was removed, and a later replica of the range has voted since.
             records::remove_replica(env.store.writable(replicas.custody), range);
