@@ -56,7 +56,19 @@ So unlike the others, this one has a fix, at that price. It is also wider than t
 In a cluster of four, "all other nodes" is just the range's third.
 
 We tried that fix: `judges` then passes over nobody. The expected failure passes, and three stories of service beside one dead node fail. After a power cut of all, or two reboots together, ranges wait for
-an operator. A longer wait for x only moves the line. To spare x only if a node has stayed up leaves the second history as it is.
+an operator. **Superseded:** all strangers now get [the same 20 s](bugs/long-silent-node-is-passed-over.md).
+
+## Two old disks whose only witness stays away
+
+x is no voter of the range.
+
+| History | The right answer |
+|---|---|
+| x is dead. n1 and n2 reboot together | Serve. Only a crash and reboots have happened, and the range has all its replicas |
+| n3 is down. n1 and n2 acknowledge a put, and only x hears their disks after that. x falls silent, n1 and n2 reboot onto copies, and n3 returns | Refuse |
+
+Until x answers, every node that is up has the same disk in both. A refusal is safe in both, so any bound on the wait loses the put if x stays away for longer. With no bound, one dead machine stops every range
+after a power cut, which is within the fault model. The second history has two old disks in one range, which is beyond it. So the bound stays, at 20 s.
 
 ## Clocks and dates
 
@@ -82,3 +94,15 @@ but for one history, in which the operator's word is now untrue.
 
 n1 and n3 have the same disks, memory and clocks in both. A refusal is safe in both, but breaks the promise that two of three serve, with nothing but crashes. The second needs an operator's command. So that command has the
 condition instead, as `recover` does: for a disk that has moved, the missing nodes must be stopped. It checks that as far as it can, by calling their addresses for clients.
+
+## Fast clocks that are set back beside a rollback
+
+| History | The right answer |
+|---|---|
+| All nodes stop at noon, and start at 12:01. At 12:10 a client names 12:05, when it read the present value | The date passes |
+| All disks are copied at noon. The clocks leap five minutes ahead, a put is dated 12:05, and a client reads it. The disks go back, the clocks are set right, and at 12:10 that client names 12:05 | It fails |
+
+The disks and clocks are the same in both. A refusal is safe in both, but then no date other than an object's own could ever pass for an object from before a restart, and `If-Unmodified-Since` with the present would always fail.
+The second history needs old copies of all disks or `recover`, which are beyond the fault model.
+
+The same goes for a date that a client gave the undone value, if it is that of the value before, or if it lay ahead and was taken from a listing.

@@ -82,6 +82,7 @@ fn an_entry_that_is_dated_as_it_applies() {
         rules: None,
         run: None,
         tracks_histories: false,
+        notes_blind_spans: false,
     };
     let first = EntryTime {
         skips_tombstones: true,
@@ -264,7 +265,16 @@ fn a_rewrite_on_the_base_of_another_version() {
 #[test]
 fn the_delays_of_writes() {
     let (mut golden, delays) = (Golden::default(), oncekv_types::CommitDelays::of(3..=7, 4));
-    golden.record(oncekv_types::Stamps { delays: Some(delays), ..Default::default() });
+    golden.record(oncekv_types::Stamps { delays: Some(delays.clone()), ..Default::default() });
+    golden.record(oncekv_types::Stamps { own_delays: Some(delays), ..Default::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_blind_spans_of_a_range() {
+    let (mut golden, mut blind) = (Golden::default(), oncekv_types::BlindSpans::beginning_at(5000));
+    blind.add(blind.until(6000, Stamp(7)));
+    golden.record(oncekv_types::Stamps { blind: Some(blind), ..Default::default() });
     insta::assert_snapshot!(golden);
 }
 
@@ -310,6 +320,16 @@ fn a_copy_s_rows_are_staged() {
     golden.record(WriteCommand::new(key().staged_row(None), Action::StageRow(stage.into())));
     let (format_4, resumed, rules, run) = Default::default();
     let (cluster, skips_tombstones, tracks_histories) = (ClusterTime(1), false, true);
-    golden.record(EntryTime { cluster, unix_ms: 2, skips_tombstones, format_4, resumed, rules, run, tracks_histories });
+    golden.record(EntryTime {
+        cluster,
+        unix_ms: 2,
+        skips_tombstones,
+        format_4,
+        resumed,
+        rules,
+        run,
+        tracks_histories,
+        notes_blind_spans: false,
+    });
     insta::assert_snapshot!(golden);
 }

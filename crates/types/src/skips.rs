@@ -110,6 +110,7 @@ fn merges_of_ranges_that_were_idle_for_different_times_leave_one_skip_for_each_s
                 rules: None,
                 run: None,
                 tracks_histories: false,
+                notes_blind_spans: false,
             });
         }
         stamps

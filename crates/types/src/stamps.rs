@@ -3,7 +3,10 @@
 //! Invariant: a key's next change has a greater stamp than its range has now. The log alone decides that. The cluster's time
 //! only keeps the stamps of different ranges near each other, so a stamp is no date, and doesn't order two ranges.
 
-use crate::{ClusterTime, FolderDigest, Past, PurgedFolders, Skips, Span, format::is_default, timeouts::LONGEST_PAUSE};
+use crate::{
+    BlindSpans, ClusterTime, FolderDigest, Past, PurgedFolders, Skips, Span, format::is_default,
+    timeouts::LONGEST_PAUSE,
+};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -79,9 +82,12 @@ pub struct EntryTime {
     /// Format 7, until the range [does](Stamps::tracks_histories).
     #[cbor(n(7), default, skip_if = "is_default")]
     pub tracks_histories: bool,
+    /// Format 7, until the range has its [`Stamps::blind`].
+    #[cbor(n(8), default, skip_if = "is_default")]
+    pub notes_blind_spans: bool,
 }
 
-/// A range's part. All its replicas have the same at each entry.
+/// A range's part. All its replicas have the same at each entry, but for `own_delays`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Stamps {
     /// No row of the range has a greater one.
@@ -135,6 +141,12 @@ pub struct Stamps {
     /// Format 7. No row has a greater [order](Self::order) than this and `last`. It goes once `last` has overtaken it.
     #[n(17)]
     pub greatest_order: Option<Stamp>,
+    /// Format 7. How late this replica, or the one that it was copied from, has applied writes.
+    #[n(18)]
+    pub own_delays: Option<crate::CommitDelays>,
+    /// Format 7.
+    #[n(19)]
+    pub blind: Option<BlindSpans>,
     /// Format 6. The latest end of a skip that a merge has dropped, with none of the same stop left.
     #[cbor(n(20), default, skip_if = "is_default")]
     pub dropped_skip_end: Stamp,
@@ -229,6 +241,12 @@ impl Stamps {
             let end = Stamp(resumed.0 + u64::from(time.run.map_or(time.unix_ms as u16, |run| run | IS_OF_RUN)))
                 .min(self.last);
             self.skips = self.skips.and(Skips::between(before, end));
+            let resumed_unix_ms = time.unix_ms.saturating_sub(time.cluster.0.saturating_sub(resumed.reached_at().0));
+            self.blind.iter_mut().for_each(|blind| blind.add(blind.until(resumed_unix_ms, resumed)));
+        }
+        match &mut self.blind {
+            Some(blind) => blind.note_entry(time.unix_ms),
+            None => self.blind = time.notes_blind_spans.then(|| BlindSpans::beginning_at(time.unix_ms)),
         }
         self.cover_format_4(time, before, self.last);
     }
@@ -293,10 +311,13 @@ impl Stamps {
             .filter(|&end| skips.ends().all(|kept| !kept.ends_same_stop_as(end)));
         other.delays.iter().for_each(|delays| self.delays.get_or_insert_default().add(delays));
         let tracks_histories = self.tracks_histories() || other.tracks_histories();
+        other.own_delays.iter().for_each(|delays| self.own_delays.get_or_insert_default().add(delays));
         Self {
             row_horizons: tracks_histories.then(|| self.row_horizons().and(other.row_horizons())),
             greatest_order: self.greatest_order.max(other.greatest_order),
             delays: self.delays.take(),
+            own_delays: self.own_delays.take(),
+            blind: self.blind.take().into_iter().chain(other.blind.take()).reduce(BlindSpans::and),
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
             purged: (!purged.is_empty()).then_some(purged),
@@ -333,6 +354,7 @@ mod tests {
             rules: None,
             run: None,
             tracks_histories: false,
+            notes_blind_spans: false,
         }
     }
 

@@ -50,6 +50,7 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> EntryTime {
         run: resumed.map(|_| env.uptime.run().id),
         rules: None,
         tracks_histories: env.formats.active() >= Format::SEVENTH && !replica.stamps.tracks_histories(),
+        notes_blind_spans: env.formats.active() >= Format::SEVENTH && replica.stamps.blind.is_none(),
     }
 }
 

@@ -49,6 +49,7 @@ impl Ticker {
         let may_stand = !env.peers.own().stopping && !env.peers.own().stalled;
         let (mut elections, mut retained_bytes, mut has_surge) = (Elections::default(), 0, false);
         let (mut led, mut busy, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut lagging = BTreeSet::new();
         for replica in replicas.iter_mut() {
             let range = replica.range().id;
             let may_stand = may_stand && replica.standing().takes_entries();
@@ -65,6 +66,7 @@ impl Ticker {
                 if !replica.group.is_leader() {
                     replica.recent = Default::default();
                 }
+                replica.bound_delays(env);
                 replica.meter.roll(replica.is_live());
                 replica.changes.each_second(&replica.group, &env.peers);
                 replica.missed.each_second(&replica.group, replica.stamps.last, &env.peers);
@@ -79,15 +81,24 @@ impl Ticker {
                 replica.note_repairs(&env.store)?;
             }
             busy.extend(replica.group.has_news().then_some(range));
-            led.extend(replica.group.is_leader().then_some(range));
+            if replica.group.is_leader() {
+                led.push(range);
+                lagging.extend(replica.range().voters().filter(|&node| !replica.group.is_near(node, &env.peers)));
+            }
             retained_bytes += replica.group.retained_bytes();
         }
+        env.peers.set_lagging(lagging);
         if has_surge {
             replicas.notify(Notice::Changed);
         }
         busy.into_iter().for_each(|range| replicas.touch(range));
         partners.into_iter().for_each(|node| env.peers.watch(node));
-        led.into_iter().for_each(|range| steer::steer(replicas, env, range));
+        for range in led {
+            steer::steer(replicas, env, range);
+            if each_second {
+                super::blind::end_last_write(replicas, env, range);
+            }
+        }
         let limit_bytes = env.settings.retained_log_bytes;
         if retained_bytes > limit_bytes {
             // Each step is small, since the keys of what it trims may have to be noted.

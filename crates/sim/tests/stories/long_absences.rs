@@ -255,9 +255,9 @@ fn one_survivor_of_five_is_too_few_though_new_nodes_have_joined() {
     });
 }
 
-/// It is too few to have run `recover`. But if it ran to the end, it might know the others' disks to be old.
+/// It is too few to have run `recover`. But it might know the others' disks to be old, however long it has been silent.
 #[test]
-fn a_cold_start_waits_for_a_single_stranger_of_five_only_if_that_had_not_long_been_silent() {
+fn a_cold_start_waits_twenty_seconds_for_a_single_stranger_of_five() {
     for is_repaired in [false, true] {
         tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
             spread_keys(cluster);
@@ -271,17 +271,16 @@ fn a_cold_start_waits_for_a_single_stranger_of_five_only_if_that_had_not_long_be
             cluster.nodes().for_each(|node| cluster.cut_power(node));
             cluster.sleep(rescue::WAIT);
             cluster.nodes().filter(|&node| node != dead).for_each(|node| cluster.start(node));
-            if !is_repaired {
-                assert_eq!(cluster.get(members[0], "k"), Err(Error::Unavailable));
-                cluster.vouch(&[dead]);
-            }
+            let started = cluster.now;
+            assert_eq!(cluster.get(members[0], "k"), Err(Error::Unavailable));
+            cluster.sleep(started + secs(23) - cluster.now);
             assert_eq!(version(cluster.get(members[0], "k")), written);
         });
     }
 }
 
 #[test]
-fn two_that_reboot_together_wait_for_a_long_stopped_third_only_if_no_other_node_has_stayed() {
+fn two_that_reboot_together_do_not_wait_for_a_third_that_has_lost_its_vote() {
     for others_stay in [true, false] {
         tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
             spread_keys(cluster);
@@ -295,11 +294,8 @@ fn two_that_reboot_together_wait_for_a_long_stopped_third_only_if_no_other_node_
             let reboots = |node: &usize| [a, b].contains(node) || (!others_stay && *node != third);
             cluster.nodes().filter(reboots).for_each(|node| cluster.cut_power(node));
             cluster.nodes().filter(reboots).for_each(|node| cluster.start(node));
-            cluster.sleep(secs(8));
-            match others_stay {
-                true => assert_eq!(version(cluster.get(a, "k")), written),
-                false => assert_eq!(cluster.get(a, "k"), Err(Error::Unavailable)),
-            }
+            cluster.sleep(secs(25));
+            assert_eq!(version(cluster.get(a, "k")), written);
         });
     }
 }
@@ -408,5 +404,37 @@ fn a_founder_that_hangs_before_it_has_a_record_can_return() {
         cluster.pause(node, secs(70), false);
         cluster.sleep(secs(80));
         cluster.eventually("not back", |cluster| cluster.status(node).ok_or("placement can't be reached".into()));
+    }
+}
+
+/// A survivor that has not heard of the new range would let the lost nodes serve the old one.
+#[test]
+fn a_recovered_range_serves_nothing_until_every_survivor_has_stored_it() {
+    use oncekv_wire::{Message, Op};
+    for restarts in [false, true] {
+        tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+            let [kept, lost @ ..] = members(cluster, "k");
+            let written = version(cluster.put(kept, "k", 9000));
+            let stranger = cluster.nodes().find(|node| *node != kept && !lost.contains(node)).unwrap();
+            lost.into_iter().for_each(|node| cluster.destroy(node));
+            cluster.sleep(rescue::WAIT);
+            let rescues = cluster.eventually("no preview", |cluster| cluster.preview_recovery_at(kept));
+            cluster.script.censor = Some(Box::new(move |from, to, message| match message {
+                Message::Route(_) | Message::Group(_) | Message::Call { op: Op::Report(_), .. } => to == stranger,
+                Message::Return { .. } => from == kept && to == stranger,
+                _ => false,
+            }));
+            let rescue = rescues.iter().find(|it| it.range.span.contains(&Key::user("k").unwrap())).unwrap();
+            assert_eq!(cluster.call(kept, rescue.request()), Err(Error::OutcomeUnknown));
+            if restarts {
+                cluster.kill(kept);
+                cluster.start(kept);
+            }
+            assert_eq!(cluster.get(kept, "k"), Err(Error::Unavailable));
+            cluster.script.censor = None;
+            assert_eq!(version(cluster.get(kept, "k")), written);
+            cluster.recover_and_accept();
+            lost.into_iter().for_each(|node| cluster.take_over(node));
+        });
     }
 }
