@@ -176,7 +176,7 @@ fn check_sample(format: u16, archive: &[u8]) {
     }
     if format >= 5 {
         expected.extend(fifth::values());
-        fifth::check(&cluster);
+        fifth::check(&cluster, format);
     }
     if format >= 6 {
         expected.extend(sixth::values());

@@ -128,10 +128,8 @@ fn write_from_elsewhere(cluster: &Cluster, time: &str) -> String {
     source.run(&format!("mirror mirrored/{time} --once --to {target}")).text();
     source.run(&format!("backup restored/{time} full.tar")).text();
     cluster.run(&format!("restore {}", source.path("full.tar").display())).text();
-    cluster.write(
-        &format!("data/notes/{time}.tar --keep-existing"),
-        source.run(&format!("backup restored/{time} --since full.tar")).out,
-    );
+    cluster
+        .write(&format!("data/notes/{time}.tar"), source.run(&format!("backup restored/{time} --since full.tar")).out);
     version
 }
 
@@ -152,8 +150,21 @@ pub fn write(cluster: &Cluster, time: &str) {
     }
 }
 
+fn check_mirror(cluster: &Cluster, prefix: &str, format: u16) {
+    if format >= 7 {
+        let mirror = cluster.run(&format!("mirror {prefix} --status --json --to {}", cluster.endpoint()));
+        assert!(mirror.json()["lag_seconds"].is_number(), "the first copy was whole");
+    } else {
+        // Only the command of that release shows these notes, but the metrics still go by them.
+        let (page, label) = (cluster.node(1).get("/metrics/cluster"), format!("prefix=\"{prefix}\""));
+        let is_lag = |line: &&str| line.starts_with("oncekv_mirror_lag_seconds") && line.contains(&label);
+        let lag_s = page.text().lines().find(is_lag).and_then(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
+        assert!(lag_s.is_some_and(f64::is_finite), "the first copy was whole, yet the lag is {lag_s:?}");
+    }
+}
+
 /// The repeats must change nothing, so the values are compared after this.
-pub fn check(cluster: &Cluster) {
+pub fn check(cluster: &Cluster, format: u16) {
     let node = cluster.node(1);
     for time in TIMES {
         let notes: Value = cluster.read(&format!("data/notes/{time}.fifth")).parse().unwrap();
@@ -164,11 +175,9 @@ pub fn check(cluster: &Cluster) {
         assert!(changes.iter().any(|line| line["key"] == format!("batch/moved/{time}")), "{changes:?}");
         assert_eq!(node.get(&kv(&format!("expiring/{time}"))).header(EXPIRES.0), EXPIRES.1);
         assert_eq!(node.get(&kv(&format!("mirrored/{time}"))).header("etag"), notes["mirrored"]);
-        let mirror =
-            cluster.run(&format!("mirror mirrored/{time} --status --json --to http://127.0.0.1:{}", node.port));
-        assert!(mirror.json()["lag_seconds"].is_number(), "the first copy was whole");
+        check_mirror(cluster, &format!("mirrored/{time}"), format);
         // It is a backup of changes, which only the note of the earlier restore lets in.
-        cluster.run(&format!("restore data/notes/{time}.tar")).text();
+        cluster.run(&format!("restore data/notes/{time}.tar --keep-existing")).text();
     }
     cluster.until_status("repair is paused", |status| status["repair_holds"]["paused"] == true);
 }
