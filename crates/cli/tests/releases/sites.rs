@@ -97,6 +97,16 @@ impl Sites {
         }
     }
 
+    /// Leaves the last release's notes of a mirror and of a promotion at both sites.
+    fn switch_there_and_back(&self) {
+        for (from, to) in [(&self.east, &self.west), (&self.west, &self.east)] {
+            for option in ["--once", "--promote"] {
+                from.run(Last, &format!("mirror '' --to {} {option}", to.urls())).text();
+            }
+            to.cluster.node(1).put("docs/switched", to.urls());
+        }
+    }
+
     fn mirror_line(&self, options: &str) -> String {
         format!("mirror '' --to {} {options}", self.west.urls())
     }
@@ -125,6 +135,9 @@ impl Sites {
         self.back_up_to_the_standby("parts/");
         let ports = self.east.ports();
         for is_west in [is_west_first, !is_west_first] {
+            let too_soon = self.east.run(This, &self.mirror_line("--once --overwrite --yes"));
+            let says_why = ["needs release", "finish-upgrade"].iter().any(|words| too_soon.err.contains(words));
+            assert!(!too_soon.ok && says_why, "{}", too_soon.err);
             for node in 1..=3 {
                 let site = if is_west { &mut self.west } else { &mut self.east };
                 self.writers.write_beside(&ports, || site.upgrade(node));
@@ -136,6 +149,8 @@ impl Sites {
         }
         let before = self.standby.rows();
         self.standby.upgrade(1);
+        let too_soon = format!("restore --standby --overwrite --yes {}", self.chains.last().unwrap().paths);
+        self.standby.run(This, &too_soon).fails_with("finish-upgrade");
         self.standby.finish_upgrade();
         self.standby.rows().assert_same(&before, "the upgraded standby");
 
@@ -172,6 +187,11 @@ impl Sites {
         self.east.rows().assert_same(&east, "the source");
         Self::assert_buckets_at(&self.west);
 
+        // As when a supervisor starts the old mirror again.
+        self.writers.write(&self.east.ports());
+        assert!(!self.east.run(Last, &self.mirror_line("--once")).ok, "the old mirror went on");
+        self.west.rows().assert_same(&east, "the target, after the old mirror");
+
         let _mirror = self.east.spawn(This, &self.mirror_line(""), "mirror.log".as_ref());
         self.writers.write(&self.east.ports());
         self.east.run(This, &self.mirror_line("--once")).text();
@@ -186,6 +206,9 @@ impl Sites {
 
         // This release goes on with the old chain.
         let path = self.back_up(This, "later.tar.zst");
+        let before = self.standby.rows();
+        assert!(!self.standby.run(Last, &format!("restore --overwrite {path}")).ok, "the old restore went on");
+        self.standby.rows().assert_same(&before, "the standby, after the old restore");
         self.standby.run(This, &format!("restore --standby {path}")).text();
         self.standby.rows().assert_restored_from(&self.east.rows(), "the standby");
         self.chains.last().unwrap().assert_restores();
@@ -211,6 +234,8 @@ fn upgrade_all(copies_have_own_data: bool) {
     let mut sites = Sites::in_the_last_release(seed);
     if copies_have_own_data {
         sites.give_the_copies_data_of_their_own();
+    } else if seed % 4 < 2 {
+        sites.switch_there_and_back();
     }
     sites.upgrade(seed.is_multiple_of(2) == copies_have_own_data);
     for site in [&sites.west, &sites.standby] {
