@@ -111,6 +111,7 @@
 - [A restore deleted the large value that it had just put](restore-loses-large-value.md)
 - [After a restore, an old date gave 304 for a later value](restore-loses-shared-date.md)
 - [A restore took a kept version out of its history](restore-moves-a-kept-version.md)
+- [After a promotion, the date of a lost value passed for the one before it](date-passes-after-a-promotion.md)
 - [Two restores at once took each other's staged rows](restores-drop-each-other-s-rows.md)
 - [After a killed restore, an unrelated one replaced the prefix's values](restore-after-a-killed-one-replaces-values.md)
 - [An owner's copy could fill the cluster's table of rules](owner-s-copy-fills-the-rules.md)

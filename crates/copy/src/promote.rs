@@ -6,7 +6,7 @@ use crate::{
     site::plan_point,
     writer::{Claim, Writer},
 };
-use oncekv_api::copy::{Base, Noted, Notes, Plan, Seal, State};
+use oncekv_api::copy::{Base, Change, Noted, Notes, Origin, Plan, Seal, State};
 use oncekv_types::Installing;
 
 /// Rows that were staged so long after the last seal are not dropped unasked.
@@ -61,7 +61,12 @@ pub(crate) async fn promote_if<T: Transport>(
                 let behind = |it: Progress| Progress { lag_seconds: lag_seconds(&plan), ..it };
                 return Ok(Promotion { progress: notes.progress().map(behind), is_whole: plan.note.base.is_some() });
             }
-            (Some(plan), _) if plan.note.state == State::Promoting => finish(target, &notes, plan).await,
+            (Some(plan), _) if plan.note.state == State::Promoting => {
+                if generation.is_none() {
+                    doubt_dates(target, &notes, &plan.note).await?;
+                }
+                finish(target, &notes, plan).await
+            }
             (Some(_), _) if unsealed == Unsealed::Refuse && has_much_staged(&notes) => Err(Error::MuchStaged),
             (Some(mut plan), _) => {
                 let installs_more = unsealed == Unsealed::Install;
@@ -91,6 +96,16 @@ fn has_much_staged(notes: &Notes) -> bool {
 fn seal_as_it_is(plan: &mut Plan) {
     plan.seal =
         Some(Seal { round: plan.round, gives: None, unix_ms: plan.seal.as_ref().and_then(|seal| seal.unix_ms) });
+}
+
+/// A client may have read a value at the source that never arrived. A switch loses none, and a restored value doubts the dates up to
+/// its restore by itself.
+async fn doubt_dates<T: Transport>(target: &Site<T>, notes: &Notes, plan: &Plan) -> Result<()> {
+    let known_unix_ms = match plan.source {
+        Origin::Backups => notes.now_unix_ms,
+        Origin::Cluster(_) => plan.seal.as_ref().and_then(|seal| seal.unix_ms).unwrap_or(0),
+    };
+    target.pass_ranges(target.span(), |span| Change::NoteBlind { span, known_unix_ms }).await
 }
 
 async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<Plan>) -> Result<()> {

@@ -121,9 +121,12 @@ impl<T: Transport> Site<T> {
 
     /// Afterwards no write of these keys applies whose ticket was taken before.
     pub(crate) async fn fence(&self, span: &Span) -> Result<()> {
-        let mut rest = span.clone();
+        self.pass_ranges(span.clone(), Change::Fence).await
+    }
+
+    pub(crate) async fn pass_ranges(&self, mut rest: Span, change: impl Fn(Span) -> Change) -> Result<()> {
         while !rest.is_empty() {
-            rest.start = self.change(&rest.start, &Change::Fence(rest.clone())).await?;
+            rest.start = self.change(&rest.start, &change(rest.clone())).await?;
         }
         Ok(())
     }

@@ -129,6 +129,14 @@ pub enum Command {
     /// Format 7.
     #[n(31)]
     Install(#[n(0)] Box<crate::InstallCommand>),
+    /// Format 7. A copy is promoted, and may lack its source's writes from that time on. It adds to [`oncekv_types::Stamps::blind`].
+    #[n(32)]
+    NoteBlind {
+        #[n(0)]
+        generation: Generation,
+        #[n(1)]
+        known_unix_ms: u64,
+    },
 }
 
 /// What a receipt is filed under.

@@ -22,6 +22,8 @@ pub struct Footprint<'a> {
     pub receipt: Option<(&'a Key, &'a str)>,
     /// Whether it may change or remove receipts that it doesn't name.
     pub sweeps_receipts: bool,
+    /// Whether any item's date may no longer hold. No row changes by that.
+    pub doubts_dates: bool,
     pub reshapes: Option<Reshape>,
 }
 
@@ -58,6 +60,7 @@ impl Footprint<'_> {
     /// Whether it could change what a read of the span finds, or who may answer that.
     pub fn touches(&self, span: &Span) -> bool {
         self.reshapes.is_some()
+            || self.doubts_dates
             || self.keys.iter().any(|key| span.contains(key))
             || self.deletes.is_some_and(|deleted| deleted.overlaps(span))
             || self.receipt.is_some_and(|(key, _)| span.contains(key))
@@ -97,6 +100,7 @@ impl Command {
             | Self::NoteDelays(_) => true,
             Self::Age { generation, .. }
             | Self::FenceMirrors { generation }
+            | Self::NoteBlind { generation, .. }
             | Self::NoteBasesMarked { generation }
             | Self::Reconfigure { generation, .. }
             | Self::Split { generation, .. }
@@ -125,6 +129,7 @@ impl Command {
             Self::Install(install) => {
                 Footprint { keys: install.keys.iter().collect(), histories: Some(HistoryChange::Any), ..nothing }
             }
+            Self::NoteBlind { .. } => Footprint { doubts_dates: true, ..nothing },
             // Catch-up always compares all flags on bundles.
             Self::CleanBundles(_) => nothing,
             Self::Resolve(Resolution { keys, taken, .. }) => Footprint {
@@ -189,6 +194,7 @@ impl WriteCommand {
             _ => self.extension().map(|_| Bases::All),
         };
         Footprint {
+            doubts_dates: false,
             keys,
             deletes: None,
             histories,

@@ -61,6 +61,7 @@ fn commands() {
             keys: vec![key()],
             row_bytes: 3,
         })),
+        Command::NoteBlind { generation: Generation(1), known_unix_ms: 2 },
         Command::KeepBasesInPlace(oncekv_types::ClusterTime(1)),
         Command::NoteBasesMarked { generation: oncekv_types::Generation(3) },
         Command::EraseKept(vec![key()]),

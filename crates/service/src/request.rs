@@ -245,6 +245,14 @@ pub enum Request {
     /// Format 7. `Installed`. It may be repeated.
     #[n(114)]
     Install(#[n(0)] Box<oncekv_types::Install>),
+    /// Format 7. `Step`. The ranges that it passes may lack writes from that time until now.
+    #[n(119)]
+    NoteBlind {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        known_unix_ms: u64,
+    },
     /// `Receipt`, as of now, or `Done` if there is none.
     #[n(54)]
     Receipt {
@@ -276,6 +284,7 @@ impl Request {
             | Self::GetWithin { .. }
             | Self::GetStored { .. }
             | Self::FenceMirrors(_)
+            | Self::NoteBlind { .. }
             | Self::TrimRange(_)
             | Self::AbsorbRange(_)
             | Self::Scan { .. }

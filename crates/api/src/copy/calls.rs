@@ -76,6 +76,14 @@ pub enum Change {
         #[n(2)]
         step: TurnStep,
     },
+    /// Like a fence. The copy may lack its source's writes from that time on, so no date since then holds.
+    #[n(4)]
+    NoteBlind {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        known_unix_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode, CborLen)]

@@ -230,3 +230,23 @@ fn a_standby_s_restore_fails_while_it_has_an_access_key_that_its_source_has_revo
     let [stranger] = sites();
     run(&standby, &format!("restore --standby {}", back_up(&stranger, "1.tar"))).text();
 }
+
+#[test]
+fn the_date_of_a_value_that_never_arrived_holds_for_none_once_a_copy_is_promoted() {
+    let [source, target, standby] = sites();
+    put(&source, "a", "old");
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    source.run(&format!("mirror '' --once --to {}", target.endpoint())).text();
+    follow(&source, &standby, "1.tar").text();
+    let date = || source.node(1).get("/v1/kv/a").header("last-modified").to_owned();
+    let old = date();
+    // A copied value doubts the next 15 s by itself.
+    std::thread::sleep(std::time::Duration::from_secs(19));
+    put(&source, "a", "new");
+    let lost = date();
+    for site in [&target, &standby] {
+        promote(site);
+        let status = |date: &str| site.node(1).send("GET", "/v1/kv/a", &[("if-unmodified-since", date)], b"").status;
+        assert_eq!([status(&old), status(&lost)], [200, 412]);
+    }
+}

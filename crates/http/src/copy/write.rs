@@ -64,12 +64,16 @@ async fn install(call: &Call, mut install: Install) -> Result<Installed, Failure
 }
 
 /// Gives the key at which to go on.
-pub(crate) async fn fence(call: &Call, mut rest: Span) -> Result<Key, Failure> {
+pub(crate) async fn fence(call: &Call, span: Span) -> Result<Key, Failure> {
+    pass_ranges(call, span, Request::FenceMirrors).await
+}
+
+async fn pass_ranges(call: &Call, mut rest: Span, request: impl Fn(Span) -> Request) -> Result<Key, Failure> {
     call.grant.require_span(Role::Owner, &rest)?;
     while !rest.is_empty() {
-        match call.service.call(Request::FenceMirrors(rest.clone())).await? {
+        match call.service.call(request(rest.clone())).await? {
             Response::Step(step) => rest.start = step.next,
-            other => panic!("a fence was answered with {other:?}"),
+            other => panic!("a step was answered with {other:?}"),
         }
         if call.began.elapsed() >= WORKS_FOR {
             break;
@@ -85,6 +89,9 @@ impl Api {
             Change::Stage => self.stage_rows(call, body).await?,
             Change::Install(step) => Records::of(&install(call, *step).await?),
             Change::Fence(span) => Records::of(&fence(call, span).await?),
+            Change::NoteBlind { span, known_unix_ms } => {
+                Records::of(&pass_ranges(call, span, |span| Request::NoteBlind { span, known_unix_ms }).await?)
+            }
             Change::Turn { prefix, id, step } => Records::of(&self.step_turn(call, prefix, id, step).await?),
         }))
     }

@@ -112,6 +112,10 @@ pub(super) fn apply(
         Command::NoteRules(serial) => replica.stamps.rules = replica.stamps.rules.max(serial),
         Command::NoteDelays(delays) => replica.stamps.delays.get_or_insert_default().add(&delays),
         Command::FenceMirrors { .. } => replica.stamps.mirror_fence = replica.stamps.last,
+        Command::NoteBlind { known_unix_ms, .. } => {
+            let Some(time) = time else { return Ok(Fate::Void) };
+            replica.note_promotion(known_unix_ms, time.unix_ms)
+        }
         Command::Barrier => {}
         // A start replays it before this replica goes back to copying. Its digest would be one of damaged rows.
         Command::Check(_) if rows::may_be_lost(&env.store, &replica.range().span) => {}

@@ -3,9 +3,17 @@
 use super::{Replica, table::Replicas};
 use crate::env::Env;
 use oncekv_replication::Command;
-use oncekv_types::{ClusterTime, Format, Item, RangeId, Stamp, era};
+use oncekv_types::{BlindSpan, BlindSpans, ClusterTime, Format, Item, RangeId, Stamp, era};
+
+/// A client may still read a value at the old source, which has yet to fail or be locked.
+const PROMOTION_MS: u64 = 15_000;
 
 impl Replica {
+    pub(super) fn note_promotion(&mut self, known_unix_ms: u64, unix_ms: u64) {
+        let span = BlindSpan::new(known_unix_ms.min(unix_ms), unix_ms + PROMOTION_MS, self.stamps.last);
+        self.stamps.blind.get_or_insert_with(|| BlindSpans::beginning_at(unix_ms)).add(span);
+    }
+
     /// For an item that a get has found. A leader reads a key before it proposes a write with a date, so that covers writes too.
     pub fn doubt_dates(&self, env: &Env, item: &mut Item) {
         let (range, stamps) = (self.range(), &self.stamps);

@@ -84,8 +84,17 @@ impl Written {
             self.terms.push(position);
         }
         let Some(proposal) = Proposal::decode(command) else { return };
-        let Footprint { keys, deletes, histories, receipt, sweeps_receipts, reshapes, blob: _, bases: _ } =
-            proposal.command.footprint();
+        let Footprint {
+            keys,
+            deletes,
+            histories,
+            receipt,
+            sweeps_receipts,
+            reshapes,
+            blob: _,
+            bases: _,
+            doubts_dates: _,
+        } = proposal.command.footprint();
         if reshapes == Some(Reshape::TakesKeysIn) {
             return *self = Self::after(position);
         }

@@ -50,6 +50,7 @@ pub fn of(env: &Env, replica: &Replica, command: &Command) -> Result<Cost> {
         | Command::KeepBasesInPlace(_)
         | Command::NoteBasesMarked { .. }
         | Command::FenceMirrors { .. }
+        | Command::NoteBlind { .. }
         | Command::NoteRules(_)
         | Command::NoteDelays(_)
         | Command::Reconfigure { .. }

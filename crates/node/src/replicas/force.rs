@@ -292,7 +292,7 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             }
         }
         let is_wanted = match &proposal.command {
-            Command::Install(_) | Command::FenceMirrors { .. } => true,
+            Command::Install(_) | Command::FenceMirrors { .. } | Command::NoteBlind { .. } => true,
             Command::Write(write) if write.batch().is_some() => {
                 precedes_none(env, &proposal.command, entry, remains)?
                     && !remains.did_nothing(write, proposal.id, entry)

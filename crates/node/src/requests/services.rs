@@ -157,11 +157,13 @@ impl Services {
             Request::GetStored { ref key, .. } => (key.clone(), Who::Reader),
             Request::TrimRange(ref bound) => (bound.clone(), Who::Leader),
             Request::AbsorbRange(_) => (Key::default(), Who::Leader),
-            Request::Install(_) if self.cx.env(|env| env.formats.active() < Format::SEVENTH) => {
+            Request::Install(_) | Request::NoteBlind { .. }
+                if self.cx.env(|env| env.formats.active() < Format::SEVENTH) =>
+            {
                 return Err(Error::Unavailable.into());
             }
             Request::Install(ref install) => (install.from.clone(), Who::Leader),
-            Request::FenceMirrors(ref span) => (span.start.clone(), Who::Leader),
+            Request::FenceMirrors(ref span) | Request::NoteBlind { ref span, .. } => (span.start.clone(), Who::Leader),
             Request::Receipt { ref key, .. } => (key.clone(), Who::Reader),
             Request::Scan { ref scan, .. } | Request::ScanChanges { ref scan, .. } | Request::List { ref scan, .. }
                 if scan.span.is_empty() =>
@@ -355,6 +357,9 @@ impl Services {
                 Box::pin(mirror::get_stored(self.sources(), caller, key, room_bytes, has_base)).await
             }
             Request::FenceMirrors(span) => Box::pin(mirror::fence(&self.cx, span)).await.map(Response::Step),
+            Request::NoteBlind { span, known_unix_ms } => {
+                Box::pin(mirror::note_blind(&self.cx, span, known_unix_ms)).await.map(Response::Step)
+            }
             Request::Install(install) => {
                 Box::pin(self.leader.installs.step(&self.cx, *install)).await.map(Response::Installed)
             }

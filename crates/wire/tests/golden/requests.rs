@@ -146,6 +146,7 @@ fn requests() {
         Request::GetStored { key: key(), room_bytes: 2, has_base: true },
         Request::FenceMirrors(span()),
         Request::Install(crate::staging::install()),
+        Request::NoteBlind { span: span(), known_unix_ms: 1 },
         Request::TrimRange(key()),
         Request::AbsorbRange(key()),
         Request::Purge { node, purge: 1, prefix: Some(key()) },
