@@ -44,6 +44,12 @@ impl Default for LastStaged {
     }
 }
 
+impl LastStaged {
+    fn of(&self, key: &Key) -> Option<Key> {
+        self.0.with(|last| last.get(key).cloned())
+    }
+}
+
 /// One of the key's rows, with its key in the index.
 type Lender = (Key, Record);
 
@@ -117,11 +123,12 @@ impl Leader {
         }))
     }
 
-    /// The first of the key's rows near that place which is wanted. Those that were staged last come first.
+    /// The first of the key's rows near that place which is wanted. It looks at the `last` before all others.
     async fn neighbour(
         &self,
         key: &Key,
         order: Option<Order>,
+        last: Option<Key>,
         is_wanted: impl Fn(&Record) -> bool + Send + 'static,
     ) -> Served<Option<Lender>> {
         // The rows of a padded key are those of several.
@@ -129,7 +136,6 @@ impl Leader {
             return Ok(None);
         }
         let (view, key) = (self.cx.env(|env| env.store.view().clone()), key.clone());
-        let last = self.last_staged.0.with(|last| last.get(&key).cloned());
         let look = move |view: &View| {
             neighbours(view, &key, order, last).find(|row| !row.as_ref().is_ok_and(|it| !is_wanted(&it.1))).transpose()
         };
@@ -142,7 +148,9 @@ impl Leader {
             return Ok(Some(key.clone()));
         }
         let wanted = row.clone();
-        let mut found = self.neighbour(key, order, move |record| has_value_of(&record.item, &wanted)).await?;
+        let mut found = self
+            .neighbour(key, order, self.last_staged.of(key), move |record| has_value_of(&record.item, &wanted))
+            .await?;
         if found.is_none() {
             (found, _) = reads::find_kept(&self.cx, key, Selector::Version(VersionId::Named(row.version))).await?;
         }
@@ -155,7 +163,8 @@ impl Leader {
             unreachable!("it is a delta")
         };
         let has_base = move |record: &Record| source_base(&record.item) == name && !record.needs_repair();
-        let Some(lender) = self.neighbour(key, order, has_base).await? else {
+        // Deltas come oldest first, and many at once. So the one that was staged last may be from before the nearest fold.
+        let Some(lender) = self.neighbour(key, order, None, has_base).await? else {
             return Ok(Err(MirrorRefusal::LacksBase));
         };
         let base = oncekv_codec::base_of(&lender.1.item);
@@ -223,7 +232,9 @@ impl Leader {
             return Ok(None);
         }
         let has_bytes = |record: &Record| record.item.size_bytes() > 0 && !record.needs_repair();
-        let Some(lender) = self.neighbour(key, order, has_bytes).await? else { return Ok(None) };
+        let Some(lender) = self.neighbour(key, order, self.last_staged.of(key), has_bytes).await? else {
+            return Ok(None);
+        };
         let (item, value) = (&lender.1.item, value.clone());
         let is_likely = match Comparison::of(item, value.size_bytes()) {
             Some(comparison) => self.cx.compute(move || comparison.finds_likeness(value.bytes())).await,

@@ -160,14 +160,19 @@ fn stored_bytes(cluster: &mut Cluster) -> u64 {
 
 #[test]
 fn a_copied_history_takes_its_source_s_room_and_no_value_is_written_again_to_install_it() {
-    let ways = ["as it is stored", "whole", "whole, the newest first"];
+    let ways = ["as it is stored", "as it is stored, each fold early", "whole", "whole, the newest first"];
     for (how, is_edited) in ways.into_iter().flat_map(|how| [(how, false), (how, true)]) {
         tell_of_a_copy(Shape::default(), |cluster| {
             autosave(cluster, &source("draft"), if is_edited { 1 } else { 200 });
             (0..200).filter(|_| is_edited).for_each(|_| type_a_line(cluster, &source("draft")));
             let (source_bytes, mut wanted) = (stored_bytes(cluster), source_rows(cluster));
             let mut names = differences(&wanted, &Rows::new());
-            if how != "as it is stored" {
+            if how.ends_with("each fold early") {
+                let is_fold = |at: &usize| wanted[&names[*at]].content.is_as_stored();
+                let folds = Vec::from_iter((2..names.len()).filter(|_| is_edited).filter(is_fold));
+                folds.into_iter().for_each(|at| names.swap(at - 1, at));
+            }
+            if how.starts_with("whole") {
                 wanted.values_mut().for_each(|it| it.content = Content::whole(it.value.clone()));
             }
             if how == "whole, the newest first" {
