@@ -106,6 +106,10 @@ pub(crate) async fn join<T: Transport>(
                 let is_related = sites.own().or(sites.opposite()).is_some() || sites.here.earlier_source.is_some();
                 // With the two sites mixed up, the lock would stop the clients of the one that is in use.
                 if !is_related && !consent.locks_any && has_changed(target, None).await? {
+                    // Those rows may be from another process, which has joined meanwhile.
+                    if target.notes().await?.plan() != sites.here.plan() {
+                        continue;
+                    }
                     return Err(Error::Diverged(Divergence::Unrelated));
                 }
                 let later_than = sites.opposite().map_or(0, |plan| plan.generation);
