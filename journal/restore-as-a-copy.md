@@ -29,7 +29,7 @@ The whole chain is one round: stage what differs, seal, install. The seal's mark
 - **A plain restore locks an empty prefix too,** so that rules and serials are the source's. A client may write just before the lock, so the prefix is judged again after it.
 
 Among other keys there is no lock. A key's rows are staged, and one entry installs them if the key still has none. Merging two histories has no right answer, and every rule that we had for it had a bug.
-Changes alone no longer replace "what a restore stored" there, since that was the guess; they need `--overwrite` or `--keep-existing`.
+Changes alone no longer replace "what a restore stored" there, since that was the guess; they need `--overwrite`. With `--keep-existing`, the job that feeds a standby of release 0.6.0 would have succeeded, and skipped every changed value.
 
 ## What is left
 

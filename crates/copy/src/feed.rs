@@ -221,7 +221,12 @@ impl<T: Transport> Feed<T> {
         promote_if(&self.writer.site, Unsealed::Drop, Some(generation)).await.map(drop)
     }
 
-    /// For an [unlocked](Self::unlocked) one.
+    /// For an [unlocked](Self::unlocked) one. If it passes, nobody else has dropped or installed any of its rows so far.
+    pub async fn check_turn(&self) -> Result<()> {
+        self.writer.step_turn(TurnStep::Check).await
+    }
+
+    /// Gives up its turn.
     pub async fn end(&self) -> Result<()> {
         self.writer.step_turn(TurnStep::End).await
     }

@@ -60,6 +60,8 @@ pub fn restore(job: &Job, note: Option<&mut Note>) -> Result<Report> {
     // Deletes come last, since one may leave a key with no row, when only some of its versions are still to come.
     let restore = || {
         let values = job.each_place(|place| among.restore_values(place))?;
+        // An install that finds no staged row doesn't notice a fence.
+        among.staging.iter().try_for_each(|(feed, _)| persist(|| feed.check_turn()))?;
         anyhow::Ok(values + job.each_place(|place| among.delete_all(place))? + among.delete_marked()?)
     };
     let restored = restore();
@@ -85,10 +87,11 @@ fn check_changes(job: &Job, note: Option<&Note>) -> Result<()> {
         note.is_finished_by(chain),
         "this cluster's restore of another backup was begun, and never finished; run that again, and go on from there"
     );
+    // With --keep-existing, the job that feeds a standby of release 0.6.0 would succeed, and skip every changed value.
     ensure!(
-        options.overwrite || options.keep_existing,
+        options.overwrite,
         "{first} holds only changes, and this prefix is no exact copy of the backup before it. For a standby, name the whole chain \
-         with --standby. Otherwise choose --overwrite or --keep-existing"
+         with --standby. Otherwise give --overwrite"
     );
     if let Some(place) = chain.places(&options.prefix).into_iter().find(|&place| chain.lacks_deletes(place)) {
         ensure!(

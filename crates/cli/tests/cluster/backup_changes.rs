@@ -66,17 +66,18 @@ fn changes_are_restored_alone_only_on_top_of_the_backup_before_them() {
 }
 
 #[test]
-fn changes_go_on_top_of_what_clients_have_written_only_with_a_choice() {
+fn changes_go_on_top_of_what_clients_have_written_only_with_overwrite() {
     let (cluster, standby, folder) = with_standby("a b c d");
     put(&standby, "a b", "own");
     standby.pipe(b" and own", "put --append c").text();
     put(&cluster, "a c d e", "second");
     remove(&cluster, "b");
     cluster.run("backup '' 1.tar --since 0.tar").text();
-    standby.run(&format!("restore {folder}1.tar")).fails_with("choose --overwrite or --keep-existing");
-    standby.run(&format!("restore {folder}1.tar --keep-existing")).text();
-    let values = ["a", "b", "c", "d", "e"].map(|key| standby.node(1).get(&kv(key)).text().to_owned());
-    assert_eq!(values, ["own", "own", "first and own", "first", "second"]);
+    let own = contents(&standby);
+    for option in ["", "--keep-existing"] {
+        standby.run(&format!("restore {folder}1.tar {option}")).fails_with("give --overwrite");
+    }
+    assert_eq!(contents(&standby), own);
     standby.run(&format!("restore {folder}1.tar --overwrite")).text();
     assert_eq!(contents(&standby), contents(&cluster));
 }

@@ -212,6 +212,24 @@ fn a_restore_among_other_keys_fails_if_another_has_dropped_its_staged_rows() {
 }
 
 #[test]
+fn a_restore_fails_though_another_has_left_it_no_staged_row_to_install() {
+    let ([source, other], (relay, target)) = (sites(), Relay::with_cluster());
+    put(&source, "a", "1");
+    put(&other, "own", "1");
+    put(&target, "own", "1");
+    let other = format!("restore {} --endpoint http://127.0.0.1:{}", back_up(&other, "1.tar"), target.port);
+    let (other, count) = (std::sync::Mutex::new(target.command(&other)), AtomicUsize::new(0));
+    relay.set(move |line| {
+        count.fetch_or(line.contains("start=a").into(), Relaxed);
+        if count.load(Relaxed) % 2 == 1 && line.contains("/v1/copy/write") && count.fetch_add(2, Relaxed) == 3 {
+            assert!(other.lock().unwrap().status().unwrap().success());
+        }
+        Verdict::Pass
+    });
+    target.run(&format!("restore {}", back_up(&source, "1.tar"))).fails_with("another restore");
+}
+
+#[test]
 fn a_prefix_that_a_killed_restore_has_left_locked_keeps_its_keys_beside_another_chain() {
     let [source, other] = sites();
     put(&source, "a b", "1");

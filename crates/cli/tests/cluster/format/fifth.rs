@@ -177,7 +177,7 @@ pub fn check(cluster: &Cluster, format: u16) {
         assert_eq!(node.get(&kv(&format!("mirrored/{time}"))).header("etag"), notes["mirrored"]);
         check_mirror(cluster, &format!("mirrored/{time}"), format);
         // It is a backup of changes, which only the note of the earlier restore lets in.
-        cluster.run(&format!("restore data/notes/{time}.tar --keep-existing")).text();
+        cluster.run(&format!("restore data/notes/{time}.tar --overwrite")).text();
     }
     cluster.until_status("repair is paused", |status| status["repair_holds"]["paused"] == true);
 }
