@@ -222,7 +222,7 @@ mod tests {
                 replace(&mut target, prefix, &rules, 0).unwrap();
                 assert!(effects(&target, prefix).iter().all(|effect| *effect == (None, None)));
                 let theirs = unlock(&mut target, prefix).unwrap();
-                if inherited(&target, prefix).check_bucket_against(&theirs).is_ok() {
+                if inherited(&target, prefix).bucket == theirs.bucket {
                     assert_eq!(effects(&target, prefix), effects(&source, prefix), "{source:?} gave {target:?}");
                 }
             }

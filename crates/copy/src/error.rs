@@ -31,7 +31,7 @@ pub enum Error {
     Ended,
     /// It can't be promoted until an operator has seen to this.
     #[error("at the target, {0}")]
-    BucketDiffers(#[from] oncekv_types::BucketDiffers),
+    BucketDiffers(oncekv_types::BucketDiffers),
     #[error("only the target has {0} of its values, versions or deletes")]
     WouldLose(u64),
     #[error("the target has staged much that is newer than its last whole state")]

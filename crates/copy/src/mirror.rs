@@ -163,7 +163,7 @@ impl<T: Transport> Mirror<T> {
                 has_joined = true;
                 let progress = Process::new(&self.shared, source, until).run().await?;
                 let (theirs, own) = (self.shared.source.settings().await?, self.shared.target.settings().await?);
-                Ok(own.inherited.check_bucket_against(&theirs.inherited).map(|()| progress)?)
+                own.inherited.check_bucket_against(&theirs.inherited).map(|()| progress).map_err(Error::BucketDiffers)
             };
             match run.await {
                 Err(Error::Promoted) if has_joined => return Err(Error::Ended),

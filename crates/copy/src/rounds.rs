@@ -140,7 +140,7 @@ impl Rounds {
             return target.revise(&mut plan, |plan| *plan = checked).await;
         }
         if let Err(differs) = own.inherited.check_bucket_against(&wanted.inherited) {
-            shared.tell(Event::Trouble(differs.into()));
+            shared.tell(Event::Trouble(Error::BucketDiffers(differs)));
         }
         let mut settings = (digest(&wanted), digest(&own));
         if plan.note.settings != Some(settings) {

@@ -125,7 +125,8 @@ impl<T: Transport> Worker<T> {
         (part.round, part.is_whole, part.installed) = (plan.round, false, plan.sealed());
         let result = match cut {
             Err(error) => Err(error.clone()),
-            Ok(cut) if part.seen.as_ref().is_some_and(|seen| !seen.precedes(&cut.ranges)) => {
+            // The next round finds a forced recovery, which a part couldn't tell from a merge with its neighbour's range.
+            Ok(cut) if part.seen.as_ref().is_some_and(|seen| !seen.is_in_history_of(&cut.ranges)) => {
                 return source_has_lost(shared, plan, cut).await;
             }
             Ok(cut) => self.advance(shared, plan, &mut part, cut, budget).await,

@@ -40,7 +40,7 @@ impl CutView {
 
     /// It may not [fit](Point::fits).
     pub fn point(&self) -> Point {
-        Point::exact(&self.ranges).resting_on(&self.later)
+        Point::exact(&self.ranges).resting_on(&self.later).outlasting_merges(&self.ranges)
     }
 
     /// The snapshot that has this key of the span, and the keys that it has from there on.

@@ -32,6 +32,9 @@ pub struct RangeStamps {
     /// Format 7. See [`Stamps::history_horizon`](crate::Stamps::history_horizon).
     #[n(7)]
     pub history_horizon: Option<Stamp>,
+    /// Format 7. Its [fence](crate::Stamps::mirror_fence), which each forced recovery raises.
+    #[n(8)]
+    pub fence: Option<Stamp>,
 }
 
 /// The derived one is wrong for empty `skips` that another field follows.
@@ -95,6 +98,10 @@ pub struct Point {
     #[cbor(n(7), default, skip_if = "Vec::is_empty")]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     rests_on: Vec<(Key, Stamp)>,
+    /// Format 7. If it is to [outlast merges](Self::outlasting_merges): the greatest era of its ranges, and their greatest fence.
+    #[n(8)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    recoveries: Option<(u64, Stamp)>,
 }
 
 impl Point {
@@ -111,6 +118,7 @@ impl Point {
         skip_end: None,
         is_never_gone: false,
         rests_on: Vec::new(),
+        recoveries: None,
     };
 
     /// A scan of versions since it gives the later changes that the ranges still know of, with the [destroyed](Key::destroyed) versions.
@@ -132,6 +140,11 @@ impl Point {
         let rests_on = later.iter().filter(has_moved_on).map(|range| (range.span.start.clone(), range.last)).collect();
         let skip_end = later.iter().flat_map(RangeStamps::skip_ends).chain(self.skip_end).max();
         Self { rests_on, skip_end, ..self }
+    }
+
+    /// A merge of two eras gives some keys the later one, as a forced recovery would. But it sets no new fence, and begins no new era.
+    pub fn outlasting_merges(self, ranges: &[RangeStamps]) -> Self {
+        Self { recoveries: recoveries(ranges), ..self }
     }
 
     pub fn fits(&self) -> bool {
@@ -162,6 +175,7 @@ impl Point {
             skip_end: Some(first),
             is_never_gone: false,
             rests_on: Vec::new(),
+            recoveries: self.recoveries,
         };
         let mut bytes = minicbor::len(longest) + size_of::<u16>();
         kept.retain(|&at| {
@@ -211,7 +225,8 @@ impl Point {
 
     /// Whether these ranges, which now make up its span, have lost none of the writes that it has seen.
     pub fn precedes(&self, ranges: &[RangeStamps]) -> bool {
-        self.eras == digest_of_eras(ranges) && self.is_in_history_of(ranges)
+        let has_only_merged = self.recoveries.is_some() && self.recoveries == recoveries(ranges);
+        (self.eras == digest_of_eras(ranges) || has_only_merged) && self.is_in_history_of(ranges)
     }
 
     /// Whether they know of every delete since. They may be only some of its span's.
@@ -223,7 +238,7 @@ impl Point {
     }
 
     /// Whether they have had all that it has seen. They haven't if their folders were put back to earlier copies.
-    fn is_in_history_of(&self, ranges: &[RangeStamps]) -> bool {
+    pub fn is_in_history_of(&self, ranges: &[RangeStamps]) -> bool {
         let rules_out = |range: &RangeStamps, stamp| range.skips.rules_out(stamp, self.skip_end);
         let has_skipped = |range: &RangeStamps| {
             self.within(&range.span).iter().any(|&(_, stamp)| rules_out(range, stamp))
@@ -236,6 +251,10 @@ impl Point {
         let has_had = |end| ranges.iter().any(|range| range.may_have_had(end));
         has_own_stamps && self.skip_end.is_none_or(has_had)
     }
+}
+
+fn recoveries(ranges: &[RangeStamps]) -> Option<(u64, Stamp)> {
+    ranges.iter().try_fold((0, Stamp(0)), |(era, fence), range| Some((era.max(range.era), fence.max(range.fence?))))
 }
 
 /// A split, or a merge within one era, leaves it as it is.
@@ -264,6 +283,7 @@ mod tests {
             hidden_skip_end: Stamp(0),
             skips: Skips::default(),
             history_horizon: None,
+            fence: None,
         }
     }
 
@@ -283,6 +303,17 @@ mod tests {
         assert!(!point.is_kept_by(&[RangeStamps { horizon: Some(Stamp(6)), ..merged.clone() }]));
         assert!(!point.is_kept_by(&[RangeStamps { horizon: None, ..merged.clone() }]));
         assert!(!point.is_kept_by(&[RangeStamps { era: 1, ..merged }]));
+    }
+
+    #[test]
+    fn a_copy_s_point_outlasts_a_merge_of_two_eras_and_not_a_recovery_that_gives_the_same_eras() {
+        let of = |span, era, fence| RangeStamps { era, fence: Some(Stamp(fence)), ..range(span, 20, 0) };
+        let then = [of(span(0, 2), 0, 0), of(span(2, 4), 1, 9)];
+        let point = Point::exact(&then).outlasting_merges(&then);
+        assert!(point.precedes(&[of(span(0, 4), 1, 9)]) && !Point::exact(&then).precedes(&[of(span(0, 4), 1, 9)]));
+        assert!(point.precedes(&[of(span(0, 2), 0, 15), then[1].clone()]), "a fence by itself loses nothing");
+        assert!(!point.precedes(&[of(span(0, 2), 1, 15), then[1].clone()]));
+        assert!(!point.precedes(&[then[0].clone(), of(span(2, 4), 2, 9)]));
     }
 
     #[test]

@@ -118,7 +118,7 @@ pub struct Lifecycle {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the prefix lies in a bucket whose settings are not its source's; give that bucket the versioning {} and the lifecycle {:?}",
-    .0.versioning.map_or("that a new one has", |it| if it == Versioning::Enabled { "Enabled" } else { "Suspended" }),
+    .0.versioning.map_or("that it has", |it| if it == Versioning::Enabled { "Enabled" } else { "Suspended" }),
     Vec::from_iter(.0.lifecycle.iter().map(Lifecycle::describe))
 )]
 pub struct BucketDiffers(BucketRules);
@@ -150,6 +150,8 @@ impl PrefixRules {
             lifecycle.sort_by_cached_key(Lifecycle::describe);
             BucketRules { versioning, lifecycle, ..BucketRules::default() }
         });
+        // Versioning can't be taken off a bucket again, and only keeps more.
+        let own = BucketRules { versioning: theirs.versioning.and(own.versioning), ..own };
         if own == theirs { Ok(()) } else { Err(BucketDiffers(theirs)) }
     }
 }

@@ -73,6 +73,7 @@ fn stamps_of(replica: &Replica, env: &Env, span: &Span) -> RangeStamps {
         hidden_skip_end,
         skips,
         history_horizon: (env.formats.active() >= Format::SEVENTH).then(|| stamps.history_horizon()),
+        fence: (env.formats.active() >= Format::SEVENTH).then_some(stamps.mirror_fence),
     }
 }
 

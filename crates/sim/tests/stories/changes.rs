@@ -159,6 +159,7 @@ fn a_forced_recovery_ends_every_point_even_one_whose_stamps_are_ahead() {
             hidden_skip_end: Stamp(0),
             skips: Default::default(),
             history_horizon: None,
+            fence: None,
         }]));
         assert!(matches!(cluster.call(0, ahead.wait()), Ok(Response::Done)));
         for dead in [1, 2] {

@@ -180,13 +180,14 @@ fn range_stamps(last: u64) -> oncekv_types::RangeStamps {
         hidden_skip_end: Stamp(0),
         skips: Default::default(),
         history_horizon: None,
+        fence: None,
     }
 }
 
 const SNAPSHOT: SnapshotId = SnapshotId { node: NodeId(5), part: UNIQUE };
 
 fn cut_view() -> CutView {
-    let ranges = vec![RangeStamps { history_horizon: Some(Stamp(4)), ..range_stamps(3) }];
+    let ranges = vec![RangeStamps { history_horizon: Some(Stamp(4)), fence: Some(Stamp(7)), ..range_stamps(3) }];
     CutView { cursor: cursor(), snapshots: vec![(span(), SNAPSHOT)], ranges, later: vec![range_stamps(6)] }
 }
 
@@ -203,6 +204,7 @@ fn what_a_copy_asks_of_a_cut() {
             room_bytes: 2,
         },
     ]);
+    golden.record(cut_view().point());
     insta::assert_snapshot!(golden);
 }
 

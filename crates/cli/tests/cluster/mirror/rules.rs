@@ -146,6 +146,17 @@ fn a_prefix_inside_a_bucket_is_not_switched_until_the_target_s_bucket_has_the_sa
 }
 
 #[test]
+fn a_prefix_inside_a_versioned_bucket_can_be_promoted_though_its_source_s_never_had_versioning() {
+    let [source, target] = sites();
+    assert_eq!([&source, &target].map(|site| bucket(site, "PUT")), [200; 2]);
+    versioning(&target, Some("Enabled"));
+    for option in ["--once", "--promote"] {
+        source.run(&format!("mirror docs/ada/ --to {} {option}", target.endpoint())).text();
+    }
+    put(&target, "docs/ada/a", "the target takes writes");
+}
+
+#[test]
 fn a_prefix_that_is_promoted_keeps_the_rule_that_it_inherited_at_its_source() {
     let [source, target] = sites();
     source.run("rule set --all --history").text();
