@@ -31,7 +31,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Copying rules](copied-rules.md) | One judge of whole tables, for restores and mirrors. **Partly superseded:** a copy now [gets the table whole](restore-as-a-copy.md) |
 | [Replayed histories](replayed-histories.md) | How a restore writes kept versions without harm to their key's value. **Superseded** by the next |
 | [A restore is one round of a copy](restore-as-a-copy.md) | The lock, standbys, and why no two histories are merged |
-| [Passes that settle later](unsettled-passes.md) | A mirror's lag waits for expired keys and for held deletes |
+| [Passes that settle later](unsettled-passes.md) | A mirror's lag waits for expired keys and for held deletes. **Superseded** by [copies](copies.md) |
 | [The closing archive](closing-archive.md) | A backup in parts ends with what changed meanwhile |
 | [The time of expiry](time-of-expiry.md) | Expiry follows no leap of the clocks |
 | [Expiry at copies](expiry-at-copies.md) | A mirror's target and a standby go on expiring. **Superseded** by [the lock](restore-as-a-copy.md#the-lock) |
@@ -47,7 +47,8 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Kept versions](kept-versions.md) | Where a key's history lies, and how it keeps its blobs through a catch-up |
 | [Incremental backups](incremental-backups.md) | Backups that cost what changed, and what they do once a point is gone |
 | [Staged rows](staged-rows.md) | Where a copy keeps rows that nobody may see yet, and how a copied history keeps its source's size |
-| [The mirror](mirror.md) | Tickets from the target keep many workers in order, with no clock |
+| [The mirror](mirror.md) | Tickets from the target keep many workers in order, with no clock. **Mostly superseded** by the next |
+| [Copies](copies.md) | A mirror's target is locked, and installs its source's rows at a whole cut |
 | [Two sites in the simulator](two-sites-in-the-simulator.md) | Each folder is listed after each write, so a promoted copy needs no model |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |

@@ -13,3 +13,5 @@ The operator destroys those that should go, and `--overwrite` keeps the rest. We
 
 **Cost.** One field of format 6 in a note. A point is gone with any tombstone, so a purge beside deletes makes such conflicts of skipped saves too.
 The round's last check of upgrades met 81 to 113 of those, in two of three runs even though `--once` had succeeded just before the purge: keys went on expiring.
+
+**Ended** by [the new copies](../copies.md). Both sites have the same versions, so a purge only causes a comparison: `the_old_site_follows_at_once_if_all_its_writes_had_left_it`.

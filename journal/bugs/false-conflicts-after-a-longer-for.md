@@ -11,3 +11,5 @@
 **Tests.** Those in `mirror/erased.rs`.
 
 **Cost.** Versions that fall due in those seconds may go at the target unreported. After a stop, the mirror still can't tell a skipped save from an erased one, and counts both.
+
+**Ended** by [the new copies](../copies.md). A copy erases nothing by itself: `a_target_erases_nothing_by_a_rule_that_its_source_has_lengthened_meanwhile`.

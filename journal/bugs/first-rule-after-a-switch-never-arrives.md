@@ -14,3 +14,5 @@
 
 **Open.** A nested rule that is set while the bridge stands gets no mark of its own, so both wait for good. The round's last check showed that twice; no test does. To take the wider span's mark was not tried:
 it would also excuse versions that an older nested rule of the target's own keeps.
+
+**Ended** by [the new copies](../copies.md). A copy follows no rule, so none has to wait. `after_a_switch_a_target_keeps_no_version_that_was_replaced_just_before_a_first_rule` passes, with the nested rule too.

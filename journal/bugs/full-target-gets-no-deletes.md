@@ -11,3 +11,5 @@
 **Cost.** At a full target, a moved value can lose its old name before it has the new. There is no room for both.
 
 **Test.** `a_full_target_gets_the_deletes_that_make_room`.
+
+**Changed** by [the new copies](../copies.md). A full target now stages its deletes, and installs them with `--install-now`, since that gives up the cut.

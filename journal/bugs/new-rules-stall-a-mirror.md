@@ -15,3 +15,5 @@ With ten new rules a second, the lag still reached 10.6 s.
 
 **The fix brought a stall,** which the round's last check found. A rule that was taken back within 2 s was never copied, so its batch waited out the 10 s, and with one such rule a second the lag reached 86 s.
 A key now waits only while the present rules hold it up too. `a_delete_arrives_while_history_rules_keep_being_taken_back` failed four times of four without that, at 45 tenants; it now allows 50. A first form, with 100, passed on the old code too.
+
+**Ended** by [the new copies](../copies.md). Each round copies the rules whole, and no key waits for one. The test is `a_delete_arrives_while_history_rules_keep_coming_and_going`.

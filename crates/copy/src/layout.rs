@@ -18,7 +18,10 @@ fn spread(ranges: &[&Key], nodes: usize, starts: &[Key]) -> Option<Vec<Key>> {
     let wanted = (nodes * PARTS_PER_NODE).min(MOST_PARTS).min(ranges.len());
     let part_of = |range: &Key| starts.partition_point(|start| start <= range);
     let widest = ranges.chunk_by(|one, next| part_of(one) == part_of(next)).map(<[_]>::len).max();
-    let will_do = (1..=2 * wanted).contains(&starts.len()) && widest <= Some(2 * ranges.len().div_ceil(wanted));
+    // A bound that has gone may have the name of a key that has been purged.
+    let are_bounds = starts.iter().all(|start| ranges.binary_search(&start).is_ok());
+    let will_do =
+        are_bounds && (1..=2 * wanted).contains(&starts.len()) && widest <= Some(2 * ranges.len().div_ceil(wanted));
     (!will_do).then(|| (0..wanted).map(|part| ranges[part * ranges.len() / wanted].clone()).collect())
 }
 
@@ -28,12 +31,12 @@ mod tests {
     use oncekv_types::Space;
 
     #[test]
-    fn parts_are_chosen_anew_only_once_the_source_has_grown_or_shrunk_to_twice_or_half() {
+    fn parts_are_chosen_anew_only_once_one_has_grown_to_twice_its_share_or_has_lost_its_bound() {
         let keys = Vec::from_iter((0..9000).map(|number| Key::new(Space::User, &format!("{number:04}"))));
         let spread = |ranges, nodes, starts: &[Key]| spread(&Vec::from_iter(&keys[..ranges]), nodes, starts);
         let first = spread(24, 3, &[]).unwrap();
         assert_eq!((first.len(), &first[..2]), (12, &[keys[0].clone(), keys[2].clone()][..]));
-        assert_eq!([24, 28, 6].map(|ranges| spread(ranges, 3, &first)), [None, None, None]);
+        assert_eq!([24, 28, 23].map(|ranges| spread(ranges, 3, &first)), [None, None, None]);
         assert_eq!([40, 5].map(|ranges| spread(ranges, 3, &first).unwrap().len()), [12, 5]);
         assert_eq!(spread(9000, 900, &first).unwrap().len(), MOST_PARTS);
     }

@@ -3,10 +3,10 @@
 use crate::{
     Divergence, Error, Loss, Progress, Promotion, Result, Site, Transport, Unsealed,
     changes::Change,
-    join::{Consent, Sites, begin, join},
+    join::{Consent, Sites, begin, has_changed, join},
     overwrite::list_losses,
     process::Process,
-    promote,
+    promote::promote_if,
 };
 use async_lock::Semaphore;
 use oncekv_api::copy::{Note, Plan, State};
@@ -252,18 +252,17 @@ impl<T: Transport> Mirror<T> {
         if !has_turned && sites.there.plan().is_some_and(|plan| plan.state != State::Promoted) {
             return Err(Error::Unfit("the source is a copy itself; end that with --promote first"));
         }
-        if sites.own().is_none() {
-            return Err(Error::Unfit("the target is no copy of this source"));
-        }
-        if sites.own().is_some_and(|plan| !plan.state.has_ended()) {
+        let own = sites.own().ok_or(Error::Unfit("the target is no copy of this source"))?;
+        let promotion = if !own.state.has_ended() {
             // So that the source takes no writes for as short a time as can be.
             self.run(Until::CaughtUp).await?;
             source.lock(&self.options.target_name, sites.there.plan.as_ref().map(|plan| plan.version)).await?;
-            self.run(Until::CaughtUp).await?;
-        } else if source.settings().await?.copy_of.is_none() {
+            self.promote_once_equal().await?
+        } else if source.settings().await?.copy_of.is_some() {
+            promote_if(target, Unsealed::Drop, Some(own.generation)).await?
+        } else {
             return Err(Error::Promoted);
-        }
-        let promotion = promote(target, Unsealed::Drop).await?;
+        };
         let Options { source_name, target_name, .. } = self.options.clone();
         let (options, on_event) = (
             Options { source_name: target_name, target_name: source_name, ..self.options },
@@ -273,5 +272,24 @@ impl<T: Transport> Mirror<T> {
         back.run(Until::CaughtUp).await?;
         let _or_the_next_waits = back.leave().await;
         Ok(promotion)
+    }
+
+    /// It reads the plan before it checks the source, so that after a stall it promotes no later copy, whose source is in use.
+    async fn promote_once_equal(&self) -> Result<Promotion> {
+        let Shared { source, target, .. } = &self.shared;
+        loop {
+            self.run(Until::CaughtUp).await?;
+            let sites = Sites::read(source, target).await?;
+            let plan = sites.own().ok_or(Error::Overtaken)?;
+            if source.settings().await?.copy_of.is_none() {
+                return Err(Error::Unfit("the source has been unlocked meanwhile"));
+            }
+            if plan.sealed_point().is_some() && !has_changed(source, plan.sealed_point()).await? {
+                match promote_if(target, Unsealed::Drop, Some(plan.generation)).await {
+                    Err(Error::Overtaken) => {}
+                    promotion => return promotion,
+                }
+            }
+        }
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     site::plan_point,
     writer::{Claim, Writer},
 };
-use oncekv_api::copy::{Base, Change, Noted, Notes, Origin, Plan, Seal, State};
+use oncekv_api::copy::{Base, Change, Note, Noted, Notes, Origin, Plan, Seal, State};
 use oncekv_types::Installing;
 
 /// Rows that were staged so long after the last seal are not dropped unasked.
@@ -118,7 +118,20 @@ async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<P
     }
     let gives = plan.note.seal.as_ref().and_then(|seal| seal.gives.clone()).filter(|_| is_intact);
     let base = gives.map(|source| Base { source, target: plan_point(&stamps) });
-    target.revise(&mut plan, |plan| (plan.state, plan.base) = (State::Promoted, base)).await
+    // Points and parts have ranges' bounds, which may be parts of keys' names. Only the base is still needed.
+    for part in notes.parts.values() {
+        let _or_a_later_mirror_will = target.delete_note(&Note::Part(part.note.clone().into()), part.version).await;
+    }
+    let promoted = |plan: &mut Plan| {
+        let seal = plan.seal.take().map(|seal| Seal { gives: None, ..seal });
+        *plan = Plan {
+            state: State::Promoted,
+            seal,
+            base,
+            ..Plan::new(plan.source, plan.generation, plan.round, plan.eras)
+        };
+    };
+    target.revise(&mut plan, promoted).await
 }
 
 /// Installs all that is staged, and gives the number of keys. Until the next seal, the target has no state that its source has had.

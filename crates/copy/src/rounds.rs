@@ -23,6 +23,8 @@ pub(crate) struct Rounds {
     open: Option<Round>,
     began_at: Option<Duration>,
     doublings: u32,
+    /// It was no copy itself at the end of the last round.
+    is_source_plain: bool,
 }
 
 struct Round {
@@ -96,7 +98,7 @@ impl Rounds {
     }
 
     async fn begin<T: Transport>(&mut self, shared: &Shared<T>, notes: &Notes) -> Result<()> {
-        let (Shared { source, target, .. }, unix_ms) = (shared, notes.now_unix_ms);
+        let (Shared { target, .. }, unix_ms) = (shared, notes.now_unix_ms);
         let mut plan = notes.plan.clone().expect("a round has a plan");
         self.began_at = Some(shared.now());
         if plan.note.eras != notes.eras {
@@ -104,7 +106,7 @@ impl Rounds {
             return target.revise(&mut plan, |plan| _ = check_target(plan, notes, &stamps, &settings)).await;
         }
         target.revise(&mut plan, |plan| (plan.round, plan.cut) = (unix_ms.max(plan.round + 1), None)).await?;
-        let (cut, budget) = (source.open_cut(&source.span()).await, shared.pace.budget * (1 << self.doublings));
+        let (cut, budget) = (self.cut(shared).await, shared.pace.budget * (1 << self.doublings));
         let named = match &cut {
             Ok(cut) => name_cut(shared, &mut plan, cut, budget).await,
             Err(error) if error.may_pass() => target.revise(&mut plan, |plan| plan.cut = Some(RoundCut::Missing)).await,
@@ -119,6 +121,26 @@ impl Rounds {
         named.and(problem.map_or(Ok(()), Err))
     }
 
+    /// A source that is a mirror's target has half of a batch while it installs a round. So its cut must fall between two installs.
+    async fn cut<T: Transport>(&self, shared: &Shared<T>) -> Result<CutView> {
+        let (source, deadline) = (&shared.source, shared.now() + shared.pace.budget);
+        if self.is_source_plain {
+            return source.open_cut(&source.span()).await;
+        }
+        while shared.now() < deadline {
+            let Some(sealed) = source.installed_seal().await? else {
+                shared.sleep(shared.pace.look).await;
+                continue;
+            };
+            let cut = source.open_cut(&source.span()).await?;
+            match source.installed_seal().await {
+                Ok(after) if after == Some(sealed) => return Ok(cut),
+                _ => source.close_cut(&cut.cursor).await,
+            }
+        }
+        Err(source.passing("it is a copy itself, and has not finished installing"))
+    }
+
     async fn end<T: Transport>(&mut self, shared: &Shared<T>, notes: &Notes, round: Round) -> Result<()> {
         let (Shared { source, target, .. }, Round { mut plan, cut, unix_ms, cut_at, budget, .. }) = (shared, round);
         let (number, parts) = (plan.note.round, Vec::from_iter(notes.planned_parts().map(|it| it.map(|it| &it.note))));
@@ -131,12 +153,14 @@ impl Rounds {
         let Some(cut) = cut else { return Ok(()) };
         let (stamps, own, wanted) =
             try_join3(target.stamps(&target.span()), target.settings(), source.settings()).await?;
+        let is_cut_sound =
+            !std::mem::replace(&mut self.is_source_plain, wanted.copy_of.is_none()) || self.is_source_plain;
         let mut checked = plan.note.clone();
         let is_intact = check_target(&mut checked, notes, &stamps, &own);
         if !is_intact {
             target.check_settled(&stamps)?;
         }
-        if !is_intact || !is_whole {
+        if !is_intact || !is_whole || !is_cut_sound {
             return target.revise(&mut plan, |plan| *plan = checked).await;
         }
         if let Err(differs) = own.inherited.check_bucket_against(&wanted.inherited) {

@@ -59,6 +59,13 @@ impl<T: Transport> Site<T> {
         }
     }
 
+    /// `None` while a mirror installs rows here, and otherwise a number that rises before it next does.
+    pub async fn installed_seal(&self) -> Result<Option<u64>> {
+        let notes = self.notes().await?;
+        let is_busy = |plan: &Plan| plan.state == oncekv_api::copy::State::Promoting || !notes.is_installed();
+        Ok(notes.plan().map_or(Some(0), |plan| (!is_busy(plan)).then(|| plan.sealed())))
+    }
+
     pub(crate) fn request(&self, method: Method, path: &str, query: &[(&str, &str)], body: Bytes) -> Request {
         let path = format!("{path}?{}", encode_pairs([("prefix", &*self.prefix)].iter().chain(query).copied()));
         Request { method, path, near: None, is_bulk: false, is_repeatable: true, body, rest: None }

@@ -101,7 +101,7 @@ pub struct Point {
     /// Format 7. If it is to [outlast merges](Self::outlasting_merges): the greatest era of its ranges, and their greatest fence.
     #[n(8)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    recoveries: Option<(u64, Stamp)>,
+    recoveries: Option<Box<(u64, Stamp)>>,
 }
 
 impl Point {
@@ -144,7 +144,7 @@ impl Point {
 
     /// A merge of two eras gives some keys the later one, as a forced recovery would. But it sets no new fence, and begins no new era.
     pub fn outlasting_merges(self, ranges: &[RangeStamps]) -> Self {
-        Self { recoveries: recoveries(ranges), ..self }
+        Self { recoveries: recoveries(ranges).map(Box::new), ..self }
     }
 
     pub fn fits(&self) -> bool {
@@ -175,7 +175,7 @@ impl Point {
             skip_end: Some(first),
             is_never_gone: false,
             rests_on: Vec::new(),
-            recoveries: self.recoveries,
+            recoveries: self.recoveries.clone(),
         };
         let mut bytes = minicbor::len(longest) + size_of::<u16>();
         kept.retain(|&at| {
@@ -225,7 +225,7 @@ impl Point {
 
     /// Whether these ranges, which now make up its span, have lost none of the writes that it has seen.
     pub fn precedes(&self, ranges: &[RangeStamps]) -> bool {
-        let has_only_merged = self.recoveries.is_some() && self.recoveries == recoveries(ranges);
+        let has_only_merged = self.recoveries.as_deref().is_some_and(|&then| Some(then) == recoveries(ranges));
         (self.eras == digest_of_eras(ranges) || has_only_merged) && self.is_in_history_of(ranges)
     }
 

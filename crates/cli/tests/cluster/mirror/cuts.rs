@@ -140,6 +140,29 @@ fn a_promotion_finishes_the_install_of_a_round_that_was_sealed() {
 }
 
 #[test]
+fn a_third_site_gets_no_cut_of_a_target_that_has_installed_half_of_a_round() {
+    let (first, (relay, second), [third]) =
+        (Cluster::start("--nodes 1 --set range.max_size=1MiB"), Relay::with_cluster(), sites());
+    fill_several_ranges(&first, "m/");
+    put(&first, "a z", "first");
+    let _running = [(&first, &second), (&second, &third)].map(|(from, to)| follow(from, to));
+    let (node, refuses) = (second.node(1), std::sync::Arc::new(AtomicBool::new(true)));
+    let is_refused = refuses.clone();
+    // Two parts stage a key each, and only one of them gets to install it.
+    at_each(&relay, "POST /v1/copy/write", move |number| {
+        if number > 3 && is_refused.load(Relaxed) { refusal() } else { Verdict::Pass }
+    });
+    batch(first.node(1), ["a", "z"].map(|key| putting(key, "second")));
+    until("the second site is torn", || node.get("/v1/kv/a").text() != node.get("/v1/kv/z").text());
+    until("the third site falls behind", || {
+        mirror(&second, &third, "--status").json()["lag_seconds"].as_f64() > Some(3.0)
+    });
+    assert_eq!(values(&third, ["a", "z"]), ["first"; 2]);
+    refuses.store(false, Relaxed);
+    until("it has the batch", || values(&third, ["a", "z"]) == ["second"; 2]);
+}
+
+#[test]
 fn a_promotion_does_not_drop_a_first_copy_unasked() {
     let ([source], (relay, target)) = (sites(), Relay::with_cluster());
     put(&source, "a", "only here");

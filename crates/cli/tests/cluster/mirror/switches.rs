@@ -88,6 +88,36 @@ fn a_switch_that_is_given_up_leaves_the_source_locked_until_it_is_promoted() {
 }
 
 #[test]
+fn a_switch_that_has_stalled_while_the_sites_switched_there_and_back_promotes_nothing() {
+    let ([east], (relay, west)) = (sites(), Relay::with_cluster());
+    mirror(&east, &west, "--once").text();
+    let ((tell, told), (release, released)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+    let (node, first) = (east.node(1), Mutex::new((0, Some((tell, released)))));
+    // Once the source is locked, the last round reads the target's settings, and so does the command as it has caught up.
+    relay.set(move |line| {
+        let is_locked = || node.get("/v1/status").json()["copies"].is_object();
+        let mut first = first.lock().unwrap();
+        first.0 += usize::from(line.contains("GET /v1/copy?") && is_locked());
+        if first.0 == 2
+            && let Some((tell, released)) = first.1.take()
+        {
+            drop(first);
+            tell.send(()).unwrap();
+            released.recv().unwrap_or(());
+        }
+        Verdict::Pass
+    });
+    let mut stalled = Running(east.command(&line(&west, "--switch")).spawn().unwrap());
+    told.recv().unwrap();
+    stalled.signal(Signal::STOP);
+    drop(release);
+    [(&east, &west), (&west, &east)].iter().for_each(|(from, to)| _ = mirror(from, to, "--switch").text());
+    put(&east, "a", "in use");
+    stalled.signal(Signal::CONT);
+    assert!(!stalled.0.wait().unwrap().success() && !is_locked(&east) && is_locked(&west));
+}
+
+#[test]
 fn after_a_disaster_the_old_site_keeps_the_writes_that_never_left_it() {
     let [mut east, west] = sites();
     put(&east, "a b c deleted", "first");
