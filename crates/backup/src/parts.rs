@@ -235,7 +235,7 @@ impl Worker<'_> {
 
     fn close(&self, name: String) -> Result<Closed> {
         let registries = self.job.registries()?;
-        if self.plan.is_one_point(&self.job.client, registries.as_ref())? {
+        if self.job.installed_seals()?.is_some() && self.plan.is_one_point(&self.job.client, registries.as_ref())? {
             self.plan.check_cluster(&self.job.client)?;
             return Ok(Closed { archive: None, registries });
         }
@@ -246,6 +246,7 @@ impl Worker<'_> {
             header: self.job.header.clone(),
             earlier: Some(Backup::in_parts("its parts".into(), self.repository, saved)),
             first_point: self.plan.point.clone(),
+            mirrored: self.job.mirrored.clone(),
             meter: self.job.meter.sibling(),
             ..*self.job
         };

@@ -27,8 +27,9 @@ const PAGE_KEYS: u64 = 10_000;
 /// Changed values that are neighbours are read in one request, up to this much.
 const RUN_BYTES: u64 = 2 << 20;
 const RUNS_AT_ONCE: usize = 8;
-/// How often a scan is opened, if the rules change each time.
+/// How often a scan is opened, if the rules change each time, or a mirror installs rows.
 const MOST_OPENINGS: usize = 100;
+const INSTALL_PAUSE: std::time::Duration = std::time::Duration::from_millis(130);
 
 /// What is the same for all the archives of a backup.
 pub struct Job {
@@ -41,6 +42,8 @@ pub struct Job {
     pub began: SystemTime,
     /// How often the nodes had ended scans for their space by then.
     pub scans_ended_before: u64,
+    /// The prefixes among its keys that a mirror keeps.
+    pub mirrored: Vec<oncekv_copy::Site<crate::site::Http>>,
     pub meter: Meter,
     pub compresses: bool,
 }
@@ -54,6 +57,11 @@ impl Job {
     pub fn registries(&self) -> Result<Option<Registries>> {
         let read = || wait(self.client.call_json(Method::GET, "/v1/registries", None::<&()>));
         self.header.prefix.is_empty().then(read).transpose().context("can't read the buckets and access keys")
+    }
+
+    /// `None` while a mirror installs a round, and so may show half of a batch. Otherwise it changes before one next does.
+    pub fn installed_seals(&self) -> Result<Option<Vec<u64>>> {
+        self.mirrored.iter().map(|site| Ok(wait(site.installed_seal())?)).collect()
     }
 
     /// As one archive.
@@ -229,19 +237,29 @@ async fn read_batch(mut changes: Changes) -> Result<(Changes, Vec<Change>), Erro
 
 impl Saver<'_> {
     /// Also notes the registries. The rules must be those of the scan's point: under earlier or later ones, a restore would expire keys
-    /// that the source keeps.
+    /// that the source keeps. And at a mirror's target, that point must lie between two installs.
     fn open<T, S: IntoFuture<Output = Result<T, Error>>>(&mut self, scan: impl Fn() -> S) -> Result<T> {
         let read = || if self.role == Role::Part { Ok(None) } else { self.job.registries() };
+        let seals = || if self.role == Role::Part { Ok(Some(Vec::new())) } else { self.job.installed_seals() };
         let mut before = read()?;
         for _ in 0..MOST_OPENINGS {
+            let installed = seals()?;
+            if installed.is_none() {
+                std::thread::sleep(INSTALL_PAUSE);
+                continue;
+            }
             let (scanner, opened, after) = (wait(scan())?, now(), read()?);
-            if before.as_ref().map(|it| &it.rules) == after.as_ref().map(|it| &it.rules) {
+            if installed == seals()? && before.as_ref().map(|it| &it.rules) == after.as_ref().map(|it| &it.rules) {
                 self.registries = after.map(|after| with_buckets(after, before.unwrap_or_default().buckets));
                 self.opened = Some(opened);
                 return Ok(scanner);
             }
             before = after;
         }
+        anyhow::ensure!(
+            self.job.mirrored.is_empty(),
+            "a mirror has not finished installing its rows; make sure that it runs, or promote its target"
+        );
         anyhow::bail!("the rules for versions and expiry change all the time; try again once they don't")
     }
 

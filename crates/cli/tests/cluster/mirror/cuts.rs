@@ -140,7 +140,7 @@ fn a_promotion_finishes_the_install_of_a_round_that_was_sealed() {
 }
 
 #[test]
-fn a_third_site_gets_no_cut_of_a_target_that_has_installed_half_of_a_round() {
+fn neither_a_third_site_nor_a_backup_gets_a_cut_of_a_target_that_has_installed_half_of_a_round() {
     let (first, (relay, second), [third]) =
         (Cluster::start("--nodes 1 --set range.max_size=1MiB"), Relay::with_cluster(), sites());
     fill_several_ranges(&first, "m/");
@@ -158,7 +158,9 @@ fn a_third_site_gets_no_cut_of_a_target_that_has_installed_half_of_a_round() {
         mirror(&second, &third, "--status").json()["lag_seconds"].as_f64() > Some(3.0)
     });
     assert_eq!(values(&third, ["a", "z"]), ["first"; 2]);
+    second.run("backup '' torn.tar").fails_with("not finished installing");
     refuses.store(false, Relaxed);
+    second.run("backup '' whole.tar").text();
     until("it has the batch", || values(&third, ["a", "z"]) == ["second"; 2]);
 }
 
