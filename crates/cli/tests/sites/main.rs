@@ -24,7 +24,7 @@ mod world;
 use std::{env, sync::Mutex, thread};
 
 const SEEDS: [u64; 6] = [0, 1, 2, 3, 4, 11];
-/// Each takes three of the harness's 49 sets of ports.
+/// Each takes three of the harness's sets of ports.
 const AT_ONCE: usize = 15;
 
 #[test]
