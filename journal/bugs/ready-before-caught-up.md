@@ -14,3 +14,6 @@ A second path for the budget alone would have kept balancers as they were. But K
 **Cost.** A node with an empty disk gets no requests through a balancer until it is filled. Clients that know the routes reach it as before.
 
 **Test.** `a_node_that_returns_counts_as_catching_up_until_it_has_what_it_missed_and_never_again`, seen to fail.
+
+**An empty disk.** The first fix let such a node pass at once if placement answered before any leader's heartbeat, since it then had no replica to wait for. For its first 3 s a node now also waits while it has no replica, or lacks one that a route gives it.
+`an_emptied_node_counts_as_catching_up_though_placement_answers_before_any_leader_is_heard` fails without that.

@@ -5,7 +5,7 @@ use crate::{
     env::Env,
     replicas::{Replica, Replicas},
 };
-use oncekv_types::Moment;
+use oncekv_types::{Moment, Route};
 use std::time::Duration;
 
 /// Once one range's leader has been heard, so have all that are up by this much later.
@@ -34,8 +34,11 @@ impl Start {
             let is_early = env.now.moment - since < LEADERS_HEARD_WITHIN;
             let is_awaited =
                 |own: &Replica| own.is_catching_up() && (is_early || own.group().has_able_leader(&env.peers));
+            // On an empty disk it has no replica until a leader is heard, and no route until placement is.
+            let lacks = |route: &Route| route.range.member(env.id).is_some() && replicas.get(route.range.id).is_none();
+            let expects_more = is_early && (replicas.iter().next().is_none() || env.routes.iter().any(lacks));
             let lacks_room = env.store.index_is_short() || env.store.metrics().refuses_puts();
-            if lacks_room || !replicas.iter().any(is_awaited) {
+            if lacks_room || !(expects_more || replicas.iter().any(is_awaited)) {
                 *self = Self::Over;
             }
         }

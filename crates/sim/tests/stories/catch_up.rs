@@ -435,6 +435,23 @@ fn a_node_that_returns_counts_as_catching_up_until_it_has_what_it_missed_and_nev
 }
 
 #[test]
+fn an_emptied_node_counts_as_catching_up_though_placement_answers_before_any_leader_is_heard() {
+    tell(Shape::default(), |cluster| {
+        let [leader, _, away] = members(cluster, "draft");
+        cluster.put(leader, "draft", 1000).unwrap();
+        cluster.swap_disk(away, None);
+        cluster.script.censor =
+            Some(Box::new(move |_, to, message| to == away && matches!(message, Message::Group(_))));
+        cluster.start(away);
+        let seems_ready = |cluster: &Cluster| cluster.metrics(away).ready && !cluster.metrics(away).is_catching_up;
+        assert!(!cluster.run_until(secs(2), seems_ready) && cluster.metrics(away).ready);
+        cluster.script.censor = None;
+        assert!(cluster.run_until(secs(10), seems_ready));
+        assert_eq!((cluster.metrics(away).replicas, cluster.metrics(away).replicas_recovering), (2, 0));
+    });
+}
+
+#[test]
 fn a_node_that_was_suspended_or_emptied_has_its_vote_and_the_values_once_it_no_longer_counts_as_catching_up() {
     for is_emptied in [false, true] {
         let mut shape = Shape::default();
