@@ -23,6 +23,9 @@ had no long absence meanwhile. A node shows that by a random id, its presence, a
 
 **A cluster's only node** has the same hole with no vouch: it moves, the cluster grows, and it goes back. It skipped the look at its settings if it had a witness. It no longer does.
 
+**A sole voter among other nodes,** on one host or just after `recover`, has it too. To ask every node at each start would have a survivor wait for the lost nodes after a mere crash. So the same two halves apply:
+it changes no members for 65 s after a move, and asks every node after a long absence.
+
 **Wrong guesses.** That answers from all members are enough: they told of routes, and not of incarnations. And that the process's id could stand for the presence: a restart of the one survivor would then stop the range.
 
 [One history is left](limits.md#a-vouch-for-a-disk-that-has-moved-beside-a-node-that-is-only-cut-off), and the operator now vouches for it.

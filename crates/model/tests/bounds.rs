@@ -91,6 +91,7 @@ fn a_disk_that_a_move_has_left_with_its_witness_does_no_harm() {
     holds("--old-witness", &[FENCED, RETURNED]);
     holds("--old-witness --excuses 1", &[EXCUSED, FENCED]);
     holds("--old-witness --reboots 1 --excuses 1 --writes 0", &[EXCUSED, FENCED, RETURNED]);
+    holds("--old-witness --changes grow --replica 0 --elections 2", &[FENCED, LAST_CHANGE]);
 }
 
 #[test]
@@ -126,6 +127,7 @@ fn the_model_finds_each_flaw() {
         "--flaw excuse-replaced-disk --bare --reboots 1 --excuses 1 --replica 1 --writes 0",
         "--flaw no-leap --bare --reboots 2 --excuses 1 --replica 1 --writes 0",
         "--flaw trust-old-witness --old-witness --excuses 1 --writes 0",
+        "--flaw trust-old-witness --old-witness --changes grow --replica 0 --elections 2",
         "--flaw any-voter-confirms --old-witness --excuses 1 --writes 0",
         "--flaw trust-alone --changes grow --replica 0",
         "--flaw give-way-unasked --forks 0 --spoils 1",

@@ -304,7 +304,7 @@ pub struct Machine {
     /// See [`crate::Start::machine`].
     #[n(0)]
     pub id: u64,
-    /// The disk has come from another, and some of its replicas have yet to reach their floors.
+    /// The disk has come from another, just now or with replicas that have yet to reach their floors.
     #[n(1)]
     pub has_moved: bool,
 }

@@ -216,7 +216,7 @@ impl Clock {
     }
 
     /// What the time was so long ago, had it made all its leaps by then.
-    pub(super) fn before(&self, length: Duration) -> ClusterTime {
+    pub fn before(&self, length: Duration) -> ClusterTime {
         ClusterTime(self.time.saturating_sub(length).as_millis() as u64)
     }
 

@@ -99,9 +99,9 @@ impl Env {
         let (boot, formats) = (start.boot, FormatKeeper::new(start.formats));
         let (id, mut rng) = (settings.info.id(), StdRng::seed_from_u64(boot.0));
         let mut store = Store::open(settings.storage.clone(), disk, Epoch(boot.0), rng.random(), now.moment)?;
-        let presence = Presence::load(&mut store, start.machine)?;
         let own = Vitals { boot, epoch: store.epoch(), spare_bytes: store.spare_bytes(), ..Vitals::default() };
         let mut peers = Peers::new(id, own, crate::records::load_peers(store.view())?);
+        let presence = Presence::load(&mut store, start.machine, peers.iter().next().is_some())?;
         peers.progress = OwnProgress::load(&mut store)?;
         let heard_progress = HeardProgress::load(&store)?;
         let lead_ms = crate::records::load_clock_lead_ms(store.view())?;

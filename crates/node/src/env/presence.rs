@@ -7,6 +7,8 @@
 //!   nodes have all had a long absence.
 //! - After a long absence, a node with a witness [asks for successors](crate::recovery::successors). One voter's word
 //!   will do only if that has had no long absence meanwhile, which its *presence* shows: a random id that it draws after each.
+//!
+//! A sole voter's copy needs no other voter at all. So one that has moved gains none until [`WAIT`] has passed.
 
 use super::{Env, Peers};
 use crate::records::{self, Machine};
@@ -29,10 +31,11 @@ pub struct Presence {
 
 impl Presence {
     /// Blocks if the disk has moved, since the next move must be noticed even if it leads back.
-    pub(super) fn load(store: &mut Store, machine_id: u64) -> Result<Self> {
+    pub(super) fn load(store: &mut Store, machine_id: u64, has_peers: bool) -> Result<Self> {
         let stored = records::load_machine(store.view())?;
-        let machine =
-            Machine { id: machine_id, has_moved: stored.is_some_and(|it| it.has_moved || it.id != machine_id) };
+        // The host keeps the copy of a node that knows no other from serving.
+        let has_moved = stored.is_some_and(|it| it.has_moved || (it.id != machine_id && has_peers));
+        let machine = Machine { id: machine_id, has_moved };
         if stored.is_some_and(|stored| stored != machine) {
             records::save_machine(store, machine);
             store.checkpoint_now()?;
@@ -70,8 +73,8 @@ impl Presence {
         }
     }
 
-    fn note_machine(&mut self, store: &mut Store, is_at_floors: bool) {
-        if !self.is_machine_stored || (self.machine.has_moved && is_at_floors) {
+    fn note_machine(&mut self, store: &mut Store, is_settled: bool) {
+        if !self.is_machine_stored || (self.machine.has_moved && is_settled) {
             (self.machine.has_moved, self.is_machine_stored) = (false, true);
             records::save_machine(store, self.machine);
             store.request_checkpoint();
@@ -113,14 +116,20 @@ impl Env {
         self.presence.may_have_successor = false;
         if self.own_presence().is_some() {
             self.presence.note_peers(&mut self.store.0, &self.peers);
-            self.presence.note_machine(&mut self.store.0, self.peers.progress.is_closed());
+            let is_settled = self.peers.progress.is_closed() && !self.has_just_moved();
+            self.presence.note_machine(&mut self.store.0, is_settled);
         }
     }
 
     /// Whether a witness that this disk has left behind could still pass for current beside an excused voter.
     /// The operator `has_waited` for [`WAIT`], with the missing nodes stopped.
     pub fn must_wait_to_be_excused(&self, has_waited: bool) -> bool {
-        self.presence.machine.has_moved && !(has_waited && self.now.moment.0 >= WAIT)
+        self.has_just_moved() || (self.presence.machine.has_moved && !has_waited)
+    }
+
+    /// Whether a copy with a witness that this disk has left behind could start now, and find its absence brief.
+    pub fn has_just_moved(&self) -> bool {
+        self.presence.machine.has_moved && self.now.moment.0 < WAIT
     }
 }
 

@@ -127,7 +127,11 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     let answers = &Answers { answered, informants, introduced };
     let settle = |range| async move {
         let has_no_successor = cx.with(|replicas, env| {
-            replicas.get(range).is_some_and(|own| denials.cover(range, &other_members(own, env), env))
+            let Some(own) = replicas.get(range) else { return false };
+            let others = other_members(own, env);
+            let has_answered = |node| answers.has_told_of_all(node) || env.peers.is_excused(node);
+            denials.cover(range, &others, env)
+                && successors::awaited_by_sole_voter(own, &others, env).into_iter().all(has_answered)
         });
         let exists = has_no_successor
             && (was_away_briefly || still_exists(cx, range, answers).await?)
@@ -148,6 +152,12 @@ struct Answers {
     informants: BTreeSet<NodeId>,
     /// The fellow members whose peers this node has met.
     introduced: BTreeSet<NodeId>,
+}
+
+impl Answers {
+    fn has_told_of_all(&self, node: NodeId) -> bool {
+        self.informants.contains(&node) && self.answered.contains(&node)
+    }
 }
 
 /// Those that have answered know of no range that has taken its place.
@@ -252,7 +262,9 @@ pub fn awaited_keepers(replicas: &Replicas, env: &Env) -> Vec<NodeId> {
     let members = BTreeSet::from_iter(awaited(replicas, env).into_iter().map(|member| member.node));
     let waits = replicas.unconfirmed().next().is_some()
         && !env.roll.is_heard(&env.peers, |node| env.peers.is_up(node) || members.contains(&node));
-    env.roll.nodes(&env.peers).filter(|&node| waits && !env.peers.is_up(node)).collect()
+    let mut nodes = awaited_by_sole_voters(replicas, env);
+    nodes.extend(env.roll.nodes(&env.peers).filter(|_| waits));
+    nodes.into_iter().filter(|&node| !env.peers.is_up(node)).collect()
 }
 
 fn watch_all(env: &mut Env) {
@@ -278,7 +290,13 @@ fn informants(replicas: &Replicas, env: &mut Env) -> BTreeSet<NodeId> {
     if needs_strangers(replicas, env) {
         nodes.extend(env.roll.nodes(&env.peers));
     }
+    nodes.extend(awaited_by_sole_voters(replicas, env));
     nodes
+}
+
+fn awaited_by_sole_voters(replicas: &Replicas, env: &Env) -> BTreeSet<NodeId> {
+    let awaited = |own| successors::awaited_by_sole_voter(own, &other_members(own, env), env);
+    replicas.unconfirmed().map(awaited).find(|nodes| !nodes.is_empty()).unwrap_or_default()
 }
 
 /// For each peer, the first keys and generations of the ranges to ask it about.

@@ -3,16 +3,19 @@
 //! Each voter that such a successor didn't ask was excused, and so has had a [long absence](crate::env::presence) since.
 //! A replica therefore stays silent until all the other voters have answered, or one that has stayed. If any knows of a
 //! successor, the node drops its witness and opens again, as after a reboot.
+//!
+//! A sole voter has none to ask. It waits for every node that it knows, any of which may know of later voters.
 
 use crate::{
     cx::Cx,
     env::Env,
-    replicas::Replicas,
+    replicas::{Replica, Replicas},
     task::{FIND_WITHIN, Served, survive},
 };
 use futures_util::future::try_join_all;
+use oncekv_placement::rescue::LONG_ABSENCE;
 use oncekv_replication::Surroundings;
-use oncekv_types::{Member, NodeId, RangeId};
+use oncekv_types::{Member, NodeId, RangeId, Stamp};
 use oncekv_wire::{Op, Reply};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +30,14 @@ impl Denials {
             || voters().any(|node| self.0.get(&node).is_some_and(|ranges| ranges.contains(&range)))
             || voters().all(|node| self.0.contains_key(&node) || env.peers.is_excused(node))
     }
+}
+
+/// The nodes that must tell of later routes, before a replica with these other members takes part.
+pub fn awaited_by_sole_voter(own: &Replica, others: &[Member], env: &Env) -> BTreeSet<NodeId> {
+    // No successor has had the time to gain voters, though the node's absence goes on while any other replica is silent.
+    let is_new = own.range().recovered_at >= Some(Stamp::at(env.clock.before(LONG_ABSENCE)));
+    let waits = env.presence.may_have_successor() && !is_new && !others.iter().any(|member| member.role.votes());
+    if waits { env.roll.all_nodes(&env.peers) } else { BTreeSet::new() }
 }
 
 /// Asks each node about its ranges, if there is cause to.

@@ -241,6 +241,9 @@ fn take_step(replicas: &mut Replicas, env: &mut Env, range: RangeId, step: Step)
         Step::HandOver => successor(replica, env).into_iter().for_each(|to| replica.group.hand_over(to, &env.peers)),
         // It would stay in the log. A leader that inherits it can't tell whether it has committed, and so serves no read.
         Step::Propose(_) if !replica.group.is_followed(&env.peers) => {}
+        // See `env/presence.rs`.
+        Step::Propose(Command::Reconfigure { .. })
+            if env.has_just_moved() && replica.range().has_quorum(|node| node == env.id) => {}
         Step::Propose(command) => {
             let splits_at = if let Command::Split { at, .. } = &command { Some(at.clone()) } else { None };
             replica.set_steered_at(Some(env.now.moment), splits_at);

@@ -2,7 +2,7 @@
 
 use crate::{time_to_write, version};
 use oncekv_placement::rescue;
-use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_sim::{Cluster, Cut, Shape, secs};
 use oncekv_types::{Error, Version};
 
 const MOVED: usize = 0;
@@ -104,5 +104,26 @@ fn a_vouch_waits_for_a_disk_that_has_moved_until_that_has_served_again() {
         cluster.kill(ABSENT);
         assert!(time_to_vouch(cluster) < secs(5));
         cluster.start(ABSENT);
+    });
+}
+
+#[test]
+fn a_sole_voter_with_an_old_witness_serves_nothing_once_its_range_has_gained_voters() {
+    tell(|cluster| {
+        crate::recover_on_n0_alone(cluster);
+        cluster.sleep(secs(3));
+        let go_back = cluster.move_away(MOVED);
+        cluster.start(MOVED);
+        [JUDGE, ABSENT].into_iter().for_each(|node| cluster.take_over(node));
+        cluster.wait_until_healthy();
+        let written = version(cluster.put(JUDGE, "k", 9000));
+        go_back(cluster);
+        cluster.isolate(MOVED, Cut::Drop);
+        cluster.start(MOVED);
+        cluster.sleep(secs(5));
+        assert_eq!(cluster.get(MOVED, "k"), Err(Error::Unavailable));
+        cluster.heal_network();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(MOVED, "k")), written);
     });
 }
