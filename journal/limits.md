@@ -106,3 +106,13 @@ The disks and clocks are the same in both. A refusal is safe in both, but then n
 The second history needs old copies of all disks or `recover`, which are beyond the fault model.
 
 The same goes for a date that a client gave the undone value, if it is that of the value before, or if it lay ahead and was taken from a listing.
+
+## A delete beside a full node and a dead one
+
+One replica has no room to catch up, and a second node dies. A delete can then be stored on one disk only: the full replica can take no entry before it has the earlier ones. To acknowledge it would break the
+first promise, since that one disk may fail next. The two faults together leave no majority that can store anything, so the refusal is right. Reads go on.
+
+## A long salvage
+
+A node that has lost the list of its index's files reads them all before it starts, at 1.5 s for a million keys on four cores. Only one replica is down meanwhile, and the others serve. That is the price of
+keeping its data, and no fault. 100 million keys take 150 s, well under `repair.after`.

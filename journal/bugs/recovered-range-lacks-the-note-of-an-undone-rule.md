@@ -17,4 +17,4 @@ A survivor now reads the present table, and passes over a copy that equals it. I
 
 **Cost.** One call to each survivor for each forced range. If a change is known to be undone, every range that is recovered with the system range waits, even under another prefix.
 
-**Open.** A held range's 503 says that no majority can be reached, and the first line of `status` may say that all ranges accept writes. Its later lines are right. No test shows that.
+**Its refusal** was a 503 that blamed a missing majority, and the first line of `status` could say that all ranges accept writes. From format 7 on it is a 429 that names `rule confirm`.

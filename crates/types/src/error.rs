@@ -59,6 +59,9 @@ pub enum Limit {
     Contention,
     #[error("damage has taken outcomes of idempotency keys, so for six minutes after `recover` this may be a repeat")]
     LostOutcomes,
+    /// Format 7.
+    #[error("`recover` has undone a change of the key's rules, and an admin has yet to run `oncekv rule confirm`")]
+    UndoneRule,
 }
 
 impl Limit {
@@ -75,12 +78,13 @@ impl Limit {
             Self::Space => "space",
             Self::Contention => "contention",
             Self::LostOutcomes => "lost_outcomes",
+            Self::UndoneRule => "undone_rule",
         }
     }
 }
 
-/// An error travels as one number. Those from 40 are format 3, 48 is format 4, and those from 49 format 5.
-const NUMBERS: [(u8, Error); 19] = [
+/// An error travels as one number. Those from 40 are format 3, 48 is format 4, those from 49 format 5, and 170 is format 7.
+const NUMBERS: [(u8, Error); 20] = [
     (0, Error::Overloaded(Limit::Unknown)),
     (1, Error::Unavailable),
     (2, Error::OutcomeUnknown),
@@ -100,6 +104,7 @@ const NUMBERS: [(u8, Error); 19] = [
     (49, Error::OutcomeForgotten),
     (80, Error::PointGone),
     (90, Error::TooManyVersions),
+    (170, Error::Overloaded(Limit::UndoneRule)),
 ];
 
 impl Error {

@@ -89,6 +89,9 @@ fn verdict(status: &ClusterStatus) -> String {
             let refusing = status.ranges_with_lost_outcomes();
             format!("DEGRADED: {refusing} of {ranges} refuse writes that have an idempotency key{short}")
         }
+        _ if status.has_undone_rules() => {
+            format!("DEGRADED: {ranges}; some refuse writes until the rules are confirmed{short}")
+        }
         _ if status.has_expired_certificate() => format!("DEGRADED: {ranges}; a certificate has expired{short}"),
         _ if status.has_broken_link() => format!("DEGRADED: {ranges}; a link between nodes is broken{short}"),
         (Health::Degraded, 0, 0) if status.depends_on_one_zone() => {

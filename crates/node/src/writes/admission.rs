@@ -373,6 +373,9 @@ impl Round {
         }
         if key.is_in(Space::User) {
             match super::revived_rules::has_undone_change(replica, env) {
+                Some(true) if env.formats.active() >= oncekv_types::Format::SEVENTH => {
+                    return Verdict::End(Fate::Refused(Error::Overloaded(Limit::UndoneRule)));
+                }
                 Some(true) => return Verdict::End(Fate::Refused(Error::Unavailable)),
                 Some(false) if replica.knows_rules(env) => {}
                 _ => return Verdict::Wait(Limit::RangeChange),

@@ -307,6 +307,7 @@ fn answers() {
         Error::Overloaded(oncekv_types::Limit::Space),
         Error::Overloaded(oncekv_types::Limit::Contention),
         Error::Overloaded(oncekv_types::Limit::LostOutcomes),
+        Error::Overloaded(oncekv_types::Limit::UndoneRule),
         Error::OutcomeForgotten,
         Error::PointGone,
         Error::TooManyVersions,

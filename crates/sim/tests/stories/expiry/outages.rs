@@ -250,7 +250,10 @@ fn a_second_recovery_confirms_no_rule_that_the_first_has_undone() {
             cluster.call(0, rescue.request()).unwrap();
         }
         cluster.sleep(secs(10));
-        assert_eq!(cluster.put(0, "front-a", 100), Err(oncekv_types::Error::Unavailable));
+        assert_eq!(
+            cluster.put(0, "front-a", 100),
+            Err(oncekv_types::Error::Overloaded(oncekv_types::Limit::UndoneRule))
+        );
     };
     recover(cluster);
     cluster.store_rules(0, &[("other", expiring(3600, 0))]);

@@ -204,7 +204,7 @@ fn undo_a_history_rule_beside(neighbour: &str) {
         cluster.call(0, rescue.request()).unwrap();
     }
     cluster.sleep(secs(5));
-    assert_eq!(cluster.put(0, "doc", 100), Err(Error::Unavailable));
+    assert_eq!(cluster.put(0, "doc", 100), Err(Error::Overloaded(oncekv_types::Limit::UndoneRule)));
     let delete = DeleteSpan { span, idempotency_key: "d".into(), permit: None, expiry: None };
     cluster.call(0, Request::DeleteSpan(delete)).unwrap_err();
     version(cluster.get(0, "doc"));
@@ -214,7 +214,7 @@ fn undo_a_history_rule_beside(neighbour: &str) {
     [1, 2].into_iter().for_each(|node| cluster.take_over(node));
     cluster.sleep(cluster.shape.settings.placement.merge_after + secs(120));
     assert_ne!(range_of(cluster, "doc").id, range_of(cluster, neighbour).id);
-    assert_eq!(cluster.put(0, "doc", 100), Err(Error::Unavailable));
+    assert_eq!(cluster.put(0, "doc", 100), Err(Error::Overloaded(oncekv_types::Limit::UndoneRule)));
     assert!(cluster.status(0).unwrap().has_undone_rules());
 
     cluster.call(0, Request::Write(Write::new(recovered_rules_key(), Change::Delete, Condition::default()))).unwrap();
@@ -264,7 +264,11 @@ fn a_range_with_no_record_takes_no_write_if_any_survivor_knows_of_an_undone_rule
             cluster.call(0, rescue.request()).unwrap();
             cluster.sleep(secs(3));
         }
-        assert_eq!(cluster.put(0, "doc", 100), Err(Error::Unavailable), "n{witness} knew");
+        assert_eq!(
+            cluster.put(0, "doc", 100),
+            Err(Error::Overloaded(oncekv_types::Limit::UndoneRule)),
+            "n{witness} knew"
+        );
         assert!(cluster.status(0).unwrap().has_undone_rules());
 
         cluster.store_rules(0, &rules);
