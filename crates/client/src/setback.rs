@@ -149,7 +149,7 @@ mod tests {
         let mut call = Call::for_key(http::Method::DELETE, "k").unwrap();
         let doubts = |call: &Call| [404, 409, 507].map(|status| speaks_for_one_copy(status.try_into().unwrap(), call));
         assert_eq!(doubts(&call), [true; 3]);
-        call.headers.insert(oncekv_api::mirror::HEADER, "ticket".try_into().unwrap());
+        call.path = "/v1/copy/write".into();
         assert_eq!(doubts(&call), [false; 3]);
     }
 }

@@ -69,6 +69,7 @@ impl Cluster {
             self.spawn_client(expiry::change_lives);
             self.spawn_client(lifecycles::remake_buckets);
             self.spawn_client(versioning::use_versions);
+            self.spawn_client(listings::list_beside_renames);
             self.spawn_client(locks::lock_beside_writes);
         }
         let [large, access, objects, retries] = [0, 1, 2, 3].map(|bit| chosen >> bit & 1 == 1);
@@ -81,7 +82,6 @@ impl Cluster {
         }
         if objects {
             self.spawn_client(objects::race_on_objects);
-            self.spawn_client(listings::list_beside_renames);
             self.spawn_client(listings::list_versions_of_odd_names);
             self.spawn_client(objects::race_puts_with_deletions_of_buckets);
         }
