@@ -12,7 +12,7 @@ Until 0.6.0 the mirror and restores ran only on real processes. Ten of that rele
 | Where the engine meets the simulator | At the nodes' own requests | Large values, rules, buckets and access checks live in the front ends, so it would skip those |
 | | **At one HTTP exchange** | Chosen. The simulator already ran the front ends |
 | How two clusters share a run | Each on a thread, with a barrier | Both could get every fault, but a run would no longer be one thread's |
-| | **One follows the other's time, in steps of 4 ms** | Chosen. The second gets only faults that lose nothing synced. Which is the source is drawn, and changes within a run |
+| | **One follows the other's time, in steps of 4 ms** | Chosen. The second gets random faults only if they lose nothing synced. Which is the source is drawn, and changes within a run |
 | What the target should hold | A model of versions, nulls and rules | That is where the excuses came from |
 | | **Each folder has one writer, which lists it after each write** | Chosen. The check knows nothing of versioning. The folders' states must also have been current at one moment |
 
@@ -39,6 +39,14 @@ No torn copy, and no loss. Twelve failed:
 
 A reader of the code then found three losses that these runs can't reach: with a source that was rebuilt from a backup, after a purge, and with two restores at once.
 
+## Losses and restores
+
+A `recover` and a rollback strike only the second cluster, which may be the source or the target. It runs ahead for that, and the first catches up afterwards. So the code that
+recovers in other runs serves here too. The price: the mirror sends no new request in the middle of a recovery.
+
+Restores use the engine's `Feed`, with made-up backups. A promoted standby must have one whose seal has been attempted since the last restore that ran alone.
+
 ## What it leaves out
 
-Archives, and so `restore`, though that uses the same staging, seal and promotion. Also `recover` at either site, full disks, `--install-now`, access keys, and a prefix inside a bucket.
+Archives, a restore among other keys, access keys, and a prefix inside a bucket. A run with a `recover` has no large values, since a scan breaks off at one that has lost its pieces.
+Disks fill only for seconds, and never with the copy's own rows.

@@ -9,7 +9,7 @@ use crate::{Cluster, Cut, Load, Media, checks::RECOVERY, faults::MAX_NODES, loss
 use futures_util::FutureExt;
 use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
 use oncekv_service::Request;
-use oncekv_types::{Descriptor, NodeId, Span};
+use oncekv_types::{Change, Descriptor, NodeId, Span, Write, recovered_rules_key, unconfirmed_rules_key};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How often the operator forces ranges again with crashes in every step, before one try in which those ranges have none.
@@ -169,6 +169,52 @@ impl Cluster {
         self.recover_until(&mut recovery, |_| Ok(()));
         self.recover_after_reboots(&mut recovery);
         self.accept(&recovery.losses, &recovery.named);
+    }
+
+    /// At least two are lost, and then start empty.
+    pub(crate) fn lose_others_and_recover(&mut self, survivor: usize) {
+        let mut dead = Vec::from_iter(self.nodes().filter(|&node| node != survivor));
+        dead.truncate(self.dice.within(2..=dead.len()));
+        dead.iter().for_each(|&node| self.destroy(node));
+        self.end_faults();
+        self.set_load(None);
+        self.wait_for_all_calls();
+        self.check_history();
+        self.sleep(secs(2) + rescue::WAIT);
+        let mut recovery = Recovery::default();
+        self.recover_until(&mut recovery, |_| Ok(()));
+        self.recover_after_reboots(&mut recovery);
+        for node in dead {
+            if self.machines[node].destroyed {
+                self.take_over(node);
+            }
+        }
+        self.recover_until(&mut recovery, |cluster| cluster.confirm_rules().and(cluster.healthy_status().map(drop)));
+        self.accept(&recovery.losses, &recovery.named);
+    }
+
+    /// What `oncekv rule confirm` does.
+    fn confirm_rules(&mut self) -> Result<(), String> {
+        for key in [recovered_rules_key(), unconfirmed_rules_key()] {
+            let (node, delete) = (self.any_node(), Write::new(key, Change::Delete, Default::default()));
+            self.call(node, Request::Write(delete)).map_err(|error| format!("a confirmation got {error:?}"))?;
+        }
+        Ok(())
+    }
+
+    /// Gives each node its old disk, and has the record go on from there.
+    pub(crate) fn roll_all_back(&mut self, images: Vec<Media>) {
+        self.set_load(None);
+        self.wait_for_all_calls();
+        self.check_history();
+        for (node, image) in images.into_iter().enumerate() {
+            self.cut_power(node);
+            self.swap_disk(node, Some(image));
+        }
+        self.record.sightings.note_rollback();
+        self.sleep(secs(1));
+        self.nodes().for_each(|node| self.start(node));
+        self.accept(&[Loss { span: Span::all(), back_to: Some(Duration::ZERO) }], &[]);
     }
 
     /// A recovered range waits once its only voter has rebooted. Another recovery must end that, with the lost nodes dead.

@@ -57,6 +57,11 @@ impl Sightings {
         }
     }
 
+    /// To its keys, a rollback of all disks is the same as a recovery.
+    pub fn note_rollback(&mut self) {
+        self.forced.push(Span::all());
+    }
+
     pub fn has_forced_or_purged(&self) -> bool {
         !self.forced.is_empty() || self.has_purged
     }

@@ -130,6 +130,22 @@ impl Client {
         Self(self.0.clone(), Site::Far)
     }
 
+    pub fn is_at_far_site(&self) -> bool {
+        matches!(self.1, Site::Far)
+    }
+
+    /// The second cluster runs ahead during the work, and gets no new requests. This waits until the first has caught up.
+    pub async fn run_far_site<T: 'static>(&self, work: impl FnOnce(&mut Cluster) -> T + 'static) -> T {
+        let run = |near: &mut Cluster| {
+            let _span = tracing::error_span!("far").entered();
+            let far = near.front_ends.far.as_mut().expect("it has been started");
+            (work(far), far.now.saturating_sub(near.now))
+        };
+        let (result, lead) = self.ask(run).await;
+        self.sleep(lead).await;
+        result
+    }
+
     pub fn dice(&self) -> RefMut<'_, Dice> {
         self.0.dice.borrow_mut()
     }

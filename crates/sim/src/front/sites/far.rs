@@ -1,6 +1,6 @@
 //! A second cluster, which follows the first one's time, and has faults of its own.
 
-use crate::{Cluster, Load, Shape, faults, ms, secs};
+use crate::{Cluster, Cut, Load, Shape, faults, ms, secs};
 use std::time::Duration;
 
 /// How often it catches up with the first cluster. That is also the delay between the sites.
@@ -8,7 +8,7 @@ const STEP: Duration = ms(4);
 
 type Fault = fn(&mut Cluster, usize);
 
-const FAULTS: [Fault; 9] = [
+const FAULTS: [Fault; 11] = [
     |cluster, node| faults::crash(cluster, &[node], Cluster::kill),
     |cluster, node| faults::crash(cluster, &[node], Cluster::cut_power),
     cut_several,
@@ -18,6 +18,8 @@ const FAULTS: [Fault; 9] = [
     faults::break_connections,
     faults::stall,
     faults::slow_disk,
+    |cluster, _| cluster.nodes().for_each(|node| faults::fill(cluster, node)),
+    crate::purges::begin_purge,
 ];
 
 /// A source remembers four full stops. A mirror that has had no round beside more can't tell that it has lost nothing.
@@ -35,13 +37,41 @@ impl Cluster {
         let skew_ms = self.dice.pick(&[0, 0, -3000, 3000]);
         far.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = skew_ms);
         far.start_servers();
-        far.set_load(Some(Load { keys: 0..far.shape.keys, gap: ms(100)..secs(2), ..Load::default() }));
-        if self.dice.chance(50) {
-            far.meddling_until = Duration::MAX;
-        }
+        far.work_as_far_site();
         self.front_ends.far = Some(far.into());
         let faults_per_mille = self.dice.pick(&[0, 1, 3]);
         self.step_far_site(faults_per_mille);
+    }
+
+    fn work_as_far_site(&mut self) {
+        self.calm = false;
+        self.set_load(Some(Load { keys: 0..self.shape.keys, gap: ms(100)..secs(2), ..Load::default() }));
+        if self.dice.chance(50) {
+            self.meddling_until = Duration::MAX;
+        }
+    }
+
+    /// Copies all disks at once. The function that it returns goes back to those copies.
+    pub(super) fn prepare_rollback(&mut self) -> Box<dyn FnOnce(&mut Self)> {
+        let images = Vec::from_iter(self.nodes().map(|node| self.image(node)));
+        Box::new(|far| {
+            far.end_faults();
+            far.roll_all_back(images);
+            far.work_as_far_site();
+        })
+    }
+
+    /// Cuts a node off. The function that it returns destroys several others, and recovers.
+    pub(super) fn prepare_recovery(&mut self) -> Box<dyn FnOnce(&mut Self)> {
+        self.end_faults();
+        self.eventually("not verified", Self::verify);
+        self.work_as_far_site();
+        let lagging = self.any_node();
+        self.isolate(lagging, Cut::Drop);
+        Box::new(move |far| {
+            far.lose_others_and_recover(lagging);
+            far.work_as_far_site();
+        })
     }
 
     fn step_far_site(&mut self, faults_per_mille: u32) {

@@ -39,6 +39,7 @@ pub(super) struct State {
 pub(super) struct Folder {
     pub name: String,
     is_bucket: bool,
+    pub has_large_values: bool,
     draft: Vec<u8>,
     /// Since its site became the source.
     pub states: Vec<State>,
@@ -78,7 +79,7 @@ impl Folder {
     /// It gets a value from before any rule.
     pub async fn create(client: &Client, number: u64, is_bucket: bool) -> Self {
         let name = format!("{}{}{number}", prefix(), if is_bucket { "-bucket" } else { "/" });
-        let mut folder = Self { name, is_bucket, draft: Vec::new(), states: Vec::new() };
+        let mut folder = Self { name, is_bucket, has_large_values: true, draft: Vec::new(), states: Vec::new() };
         if is_bucket {
             assert_eq!(s3(client, Call::new("PUT", &folder.name)).await, 200, "wrong answer: no bucket was made");
         }
@@ -129,7 +130,7 @@ impl Folder {
         let action = client.dice().within(0..20);
         let (head, body) = match (action, version) {
             (0, _) => return self.change_rule(client).await,
-            (1, _) => put_in_parts(&key, &client.fresh_body(600), 3),
+            (1, _) if self.has_large_values => put_in_parts(&key, &client.fresh_body(600), 3),
             (2..4, _) => (Request::delete(url(&key)), Bytes::new()),
             (4..6, _) => {
                 let head = Request::patch(url(&key)).header("content-type", "application/vnd.oncekv.edits");

@@ -7,12 +7,16 @@
 //! | `folders.rs` | The source's clients, and the states that they have made |
 //! | `pair.rs` | The operator's commands |
 //! | `operator.rs` | Switches and drills, and what must hold after each |
+//! | `mishaps.rs` | A rollback or a `recover` at either site, and `--install-now` |
+//! | `standby.rs` | Restores of made-up backups, in another prefix |
 
 mod far;
 mod folders;
 mod link;
+mod mishaps;
 mod operator;
 mod pair;
+mod standby;
 
 pub(super) use folders::prefix;
 
@@ -36,6 +40,9 @@ impl Cluster {
         self.start_far_site(far);
         self.shape.fault_time += secs(25);
         self.spawn_client(operator::operate);
+        if self.dice.chance(50) {
+            self.spawn_client(standby::keep_standby);
+        }
         Nemesis::default().rampage(self);
         self.set_load(None);
         // Once half of the nodes have rebooted, a change of rules waits for a dead one. So does a promotion.

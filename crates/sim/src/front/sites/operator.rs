@@ -8,6 +8,7 @@ use super::{
         rules::{destroy_all, set_rule},
     },
     folders::{Folder, Rows, last_common_moment, prefix},
+    mishaps::Mishap,
     pair::{Pair, before},
 };
 use crate::{ms, secs};
@@ -22,9 +23,9 @@ use std::{
     time::Duration,
 };
 
-struct Operator {
-    pair: Pair,
-    folders: Vec<Folder>,
+pub(super) struct Operator {
+    pub pair: Pair,
+    pub folders: Vec<Folder>,
     /// One more folder has values that expire within seconds. So a site that is no copy changes by itself.
     has_expiries: bool,
 }
@@ -42,12 +43,19 @@ pub(super) async fn operate(client: Client) {
         pair.turn();
     }
     let (has_expiries, count) = (client.chance(30), client.dice().pick(&[1, 2, 3]));
-    let folders = join_all((0..count).map(|number| Folder::create(&pair.source, number, client.chance(35)))).await;
+    let mut folders = join_all((0..count).map(|number| Folder::create(&pair.source, number, client.chance(35)))).await;
+    let mut mishap =
+        client.dice().pick(&[None, Some(Mishap::InstallNow), Some(Mishap::Rollback), Some(Mishap::Recovery)]);
+    // A recovery may leave one without its pieces, and then no scan gets through.
+    folders.iter_mut().for_each(|folder| folder.has_large_values = mishap != Some(Mishap::Recovery));
     if has_expiries {
         set_rule(&pair.source, &expiring(), r#"{"history":{"for":"2s"},"expire":"3s"}"#.into()).await;
     }
     let mut operator = Operator { pair, folders, has_expiries };
     loop {
+        if let Some(mishap) = mishap.take_if(|_| client.chance(70)) {
+            operator.meet(mishap).await;
+        }
         operator.mirror_until(if client.chance(65) { Ending::Promotion } else { Ending::Switch }).await;
         if client.is_calm() {
             return operator.finish().await;
@@ -59,12 +67,12 @@ fn expiring() -> String {
     format!("{}/expiring/", prefix())
 }
 
-async fn list_all(folders: &[Folder], client: &Client) -> Vec<Rows> {
+pub(super) async fn list_all(folders: &[Folder], client: &Client) -> Vec<Rows> {
     join_all(folders.iter().map(|folder| folder.list(client))).await
 }
 
 /// Each with its key, and the checksum of its bytes.
-fn values(rows: &[Rows]) -> BTreeSet<(&str, &str, u64)> {
+pub(super) fn values(rows: &[Rows]) -> BTreeSet<(&str, &str, u64)> {
     fn value(row: &Value) -> Option<(&str, &str, u64)> {
         Some((row["key"].as_str()?, row["version"].as_str()?, row["checksum"].as_u64()?))
     }
@@ -97,7 +105,8 @@ impl Operator {
             }
         };
         let processes = client.dice().pick(&[0, 1, 1, 2, 3]);
-        let run = join_all((0..processes).map(|_| run_processes(pair, &is_ending)));
+        let is_due = |error: Option<&Error>| is_ending.get() && !matches!(error, Some(Error::Diverged(_)));
+        let run = join_all((0..processes).map(|_| run_processes(pair, &is_ending, is_due)));
         let operate = async {
             client.goes_on(ms(10)..secs(4)).await;
             let floor = pair.catch_up().await.unwrap_or_else(|error| panic!("false divergence: {error}"));
@@ -152,9 +161,6 @@ impl Operator {
             pair.turn();
         }
         let (had, wanted) = (list_all(folders, &pair.target).await, list_all(folders, &pair.source).await);
-        let check_kept = async |step: &str| {
-            assert_eq!(list_all(folders, &pair.target).await, had, "erased unasked: by {step}");
-        };
         let (sources, before) = (values(&wanted), values(&promoted));
         // A value that has come back has a new version.
         let is_elsewhere = |key, checksum| sources.iter().chain(&before).any(|it| (it.0, it.2) == (key, checksum));
@@ -177,36 +183,7 @@ impl Operator {
             }
             Err(error) => panic!("false divergence: {error}"),
         }
-        check_kept("a mirror that had diverged").await;
-        let listed = RefCell::new(BTreeSet::new());
-        let note = |loss: oncekv_copy::Loss| {
-            listed.borrow_mut().extend(loss.row.map(|row| (loss.key.name().into_owned(), row.version.to_string())));
-        };
-        let overwrite = pair
-            .command("mirror --overwrite", async |mirror| {
-                mirror.overwrite(Overwrite { gives_up: false, resumes: true }, &note).await
-            })
-            .await;
-        for (key, version, _) in &own {
-            let is_listed = listed.borrow().contains(&(key.to_string(), version.to_string()));
-            assert!(is_listed, "erased unasked: --overwrite has not listed {version} of {key}, but {listed:?}");
-        }
-        match overwrite {
-            Ok(()) => {
-                assert!(own.is_empty(), "erased unasked: --overwrite went on, though only the target had {own:?}")
-            }
-            Err(Error::WouldLose(_)) => {
-                client.hit("sites: --overwrite refused");
-                check_kept("an --overwrite that refused").await;
-                let forced = pair
-                    .command("mirror --overwrite --yes", async |it| {
-                        it.overwrite(Overwrite { gives_up: true, resumes: true }, drop).await
-                    })
-                    .await;
-                forced.unwrap_or_else(|error| panic!("false divergence: --overwrite --yes got: {error}"));
-            }
-            Err(error) => panic!("false divergence: --overwrite got: {error}"),
-        }
+        overwrite(pair, folders, &had, &own).await;
     }
 
     async fn finish(self) {
@@ -229,13 +206,49 @@ impl Operator {
     }
 }
 
+/// For a target that has diverged. It `had` these rows, and the source lacks its `own` values.
+pub(super) async fn overwrite(pair: &Pair, folders: &[Folder], had: &[Rows], own: &[(&str, &str, u64)]) {
+    let check_kept = async |step: &str| {
+        assert_eq!(list_all(folders, &pair.target).await, had, "erased unasked: by {step}");
+    };
+    check_kept("a mirror that had diverged").await;
+    let listed = RefCell::new(BTreeSet::new());
+    let note = |loss: oncekv_copy::Loss| {
+        listed.borrow_mut().extend(loss.row.map(|row| (loss.key.name().into_owned(), row.version.to_string())));
+    };
+    let overwrite = pair
+        .command("mirror --overwrite", async |mirror| {
+            mirror.overwrite(Overwrite { gives_up: false, resumes: true }, &note).await
+        })
+        .await;
+    for (key, version, _) in own {
+        let is_listed = listed.borrow().contains(&(key.to_string(), version.to_string()));
+        assert!(is_listed, "erased unasked: --overwrite has not listed {version} of {key}, but {listed:?}");
+    }
+    match overwrite {
+        Ok(()) => {
+            assert!(own.is_empty(), "erased unasked: --overwrite went on, though only the target had {own:?}")
+        }
+        Err(Error::WouldLose(_)) => {
+            pair.source.hit("sites: --overwrite refused");
+            check_kept("an --overwrite that refused").await;
+            let forced = pair
+                .command("mirror --overwrite --yes", async |it| {
+                    it.overwrite(Overwrite { gives_up: true, resumes: true }, drop).await
+                })
+                .await;
+            forced.unwrap_or_else(|error| panic!("false divergence: --overwrite --yes got: {error}"));
+        }
+        Err(error) => panic!("false divergence: --overwrite got: {error}"),
+    }
+}
+
 /// One after another, each until it is killed. The last may meet the ending.
-async fn run_processes(pair: &Pair, is_ending: &Cell<bool>) {
+pub(super) async fn run_processes(pair: &Pair, is_ending: &Cell<bool>, is_due: impl Fn(Option<&Error>) -> bool) {
     let client = &pair.source;
     while !is_ending.get() {
         if let Some(ending) = before(client.think(ms(300)..secs(12)), pair.mirror().run(Until::Stopped)).await {
-            let is_due = is_ending.get() && !matches!(ending, Err(Error::Diverged(_)));
-            assert!(is_due, "false divergence: a mirror has ended with {ending:?}");
+            assert!(is_due(ending.as_ref().err()), "false divergence: a mirror has ended with {ending:?}");
         }
         client.goes_on(ms(10)..secs(2)).await;
     }

@@ -28,6 +28,28 @@ pub(super) async fn before<T>(end: impl Future, work: impl Future<Output = T>) -
     }
 }
 
+/// Until it ends in a way that no repeat would change.
+pub(super) async fn repeat<T>(client: &Client, name: &str, command: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let (mut calm_tries, mut deadline) = (0, None);
+    loop {
+        let is_killed = !client.is_calm() && client.chance(30);
+        let life = if is_killed { client.dice().spread(ms(20)..secs(5)) } else { 2 * RECOVERY };
+        tracing::info!("sites: {name}, for up to {life:?}");
+        let ending = before(client.sleep(life), command()).await;
+        let problem = ending.as_ref().map(|ending| ending.as_ref().err().cloned());
+        tracing::info!("sites: {name} ends with {problem:?}");
+        if let Some(ending) = ending.filter(|ending| !ending.as_ref().is_err_and(Error::may_pass)) {
+            return ending;
+        }
+        if client.is_calm() {
+            calm_tries += 1;
+            let is_late = client.now() > *deadline.get_or_insert(client.now() + RECOVERY);
+            assert!(!is_late, "no progress: {name} has ended {calm_tries} times, last with {problem:?}");
+        }
+        client.think(ms(20)..secs(1)).await;
+    }
+}
+
 impl Pair {
     pub fn turn(&mut self) {
         std::mem::swap(&mut self.source, &mut self.target);
@@ -47,26 +69,8 @@ impl Pair {
         Mirror::new(site(&self.source, "the source"), self.target_site(), options, |event| tracing::trace!("{event:?}"))
     }
 
-    /// Until it ends in a way that no repeat would change.
     pub async fn command<T>(&self, name: &str, command: impl AsyncFn(Mirror<Link>) -> Result<T>) -> Result<T> {
-        let (client, mut calm_tries, mut deadline) = (&self.source, 0, None);
-        loop {
-            let is_killed = !client.is_calm() && client.chance(30);
-            let life = if is_killed { client.dice().spread(ms(20)..secs(5)) } else { 2 * RECOVERY };
-            tracing::info!("sites: {name}, for up to {life:?}");
-            let ending = before(client.sleep(life), command(self.mirror())).await;
-            let problem = ending.as_ref().map(|ending| ending.as_ref().err().cloned());
-            tracing::info!("sites: {name} ends with {problem:?}");
-            if let Some(ending) = ending.filter(|ending| !ending.as_ref().is_err_and(Error::may_pass)) {
-                return ending;
-            }
-            if client.is_calm() {
-                calm_tries += 1;
-                let is_late = client.now() > *deadline.get_or_insert(client.now() + RECOVERY);
-                assert!(!is_late, "no progress: {name} has ended {calm_tries} times, last with {problem:?}");
-            }
-            client.think(ms(20)..secs(1)).await;
-        }
+        repeat(&self.source, name, async || command(self.mirror()).await).await
     }
 
     /// Gives a moment whose writes the target has.
