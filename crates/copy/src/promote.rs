@@ -117,7 +117,9 @@ async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<P
         target.check_settled(&stamps)?;
     }
     let gives = plan.note.seal.as_ref().and_then(|seal| seal.gives.clone()).filter(|_| is_intact);
-    let base = gives.map(|source| Base { source, target: plan_point(&stamps) });
+    // A restore that was killed as it began has changed nothing.
+    let earlier = plan.note.base.clone().filter(|_| plan.note.source == Origin::Backups);
+    let base = gives.map(|source| Base { source, target: plan_point(&stamps) }).or(earlier);
     // Points and parts have ranges' bounds, which may be parts of keys' names. Only the base is still needed.
     for part in notes.parts.values() {
         let _or_a_later_mirror_will = target.delete_note(&Note::Part(part.note.clone().into()), part.version).await;

@@ -251,6 +251,25 @@ fn a_prefix_that_a_killed_restore_has_left_locked_keeps_its_keys_beside_another_
 }
 
 #[test]
+fn a_prefix_that_is_promoted_after_a_killed_restore_still_follows_its_chain() {
+    let [source] = sites();
+    put(&source, "a", "1");
+    let monday = back_up(&source, "1.tar");
+    put(&source, "a", "2");
+    let (tuesday, (relay, target)) = (back_up(&source, "2.tar --since 1.tar"), Relay::with_cluster());
+    for requests in 1.. {
+        let into = format!("--into {requests}/");
+        target.run(&format!("restore {monday} {into}")).text();
+        let has_ended = kill_after(&relay, &target, &format!("restore {tuesday} {into}"), requests);
+        target.run(&format!("mirror {requests}/ --to {} --promote", target.endpoint())).text();
+        target.run(&format!("restore {tuesday} {into}")).text();
+        if has_ended {
+            break;
+        }
+    }
+}
+
+#[test]
 fn a_restore_that_has_stalled_promotes_no_copy_that_has_begun_since() {
     let [source] = sites();
     put(&source, "a", "1");

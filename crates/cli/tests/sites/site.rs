@@ -73,7 +73,7 @@ impl Site {
     /// Reads the site, and gives what it held before.
     pub fn observe(&mut self) -> Contents {
         let before = std::mem::replace(&mut self.contents, Contents::read(self.cluster.node(1)));
-        let rules = exchange(self.cluster.port, "GET", "/v1/rules", &[], b"").json();
+        let rules = exchange(self.cluster.port, "GET", "/v1/rules?copies=true", &[], b"").json();
         self.copies = rules["copies"].as_object().into_iter().flat_map(|it| it.keys().cloned()).collect();
         self.deleted.extend(before.keys.keys().filter(|key| self.contents.value(key).is_none()).cloned());
         self.past.push(self.contents.clone());
