@@ -9,3 +9,6 @@ stale reads and took puts, and the range had two histories.
 
 **Tests.** The stories in `old_witnesses.rs`, the simulator's `--old-witnesses`, the model's `--old-witness`, `a_vouch_waits_for_a_minute_if_a_disk_has_come_from_another_machine` and
 `an_old_copy_of_a_sole_founder_serves_nothing_alone_though_it_has_the_witness_of_its_time`.
+
+**A regression of the fix.** A lone node with a witness now waited for the addresses in its settings, for ever if they led to another cluster. It used to stop and say so. The wait now fails by the same rule.
+`folders_and_ports_that_are_not_the_nodes_own_are_refused` found it.

@@ -216,7 +216,7 @@ impl Site {
                     biased;
                     ousting = peers.ousted() => Err(self.give_way(ousting)),
                     () = self.stop.cancelled() => Err(anyhow!("the node was stopped as it waited for its peers")),
-                    () = founding::await_callers(&self.config, &self.folder, peers, has_witness) => Ok(()),
+                    waited = founding::await_callers(&self.config, &self.folder, peers, has_witness) => waited,
                 }
             })?;
         }

@@ -68,6 +68,12 @@ struct Answers {
 }
 
 impl Answers {
+    fn note_if_stranger(&mut self, address: &Address, error: &anyhow::Error) {
+        if let Some(Refusal::OtherCluster(_)) = error.downcast_ref() {
+            self.strangers.push(format!("{address}: {error}"));
+        }
+    }
+
     fn ensure_among_friends(&self, config: &Config) -> Result<()> {
         if self.strangers.len() * 2 > self.others {
             let (strangers, folder) = (self.strangers.join("; "), config.dir.display());
@@ -138,21 +144,31 @@ fn found_cluster(id: ClusterId, founders: Vec<Card>) -> Result<Membership> {
 /// For a node that knows no peer, and whose disk may be a copy from before its cluster grew. Its settings are not on that
 /// disk. So it goes on alone only if each address in them leads to itself, or to a node that has never run, and the
 /// [`GrowthNote`] beside them knows no better. That holds even if it `has_witness`, which a move may have left behind.
-pub async fn await_callers(config: &Config, folder: &Folder, peers: &Peers, has_witness: bool) {
+/// Fails if most of those addresses lead to another cluster.
+pub async fn await_callers(config: &Config, folder: &Folder, peers: &Peers, has_witness: bool) -> Result<()> {
+    let began = Instant::now();
     if !has_witness {
         sleep(GRACE).await;
     }
     let may_be_a_member = async |address| match peers.probe(address).await {
-        Some(card) if card.boot == peers.boot || card.formats == Formats::default() => None,
-        _ => Some(address),
+        Ok(card) if card.boot == peers.boot || card.formats == Formats::default() => None,
+        answer => Some((address, answer.err())),
     };
     let mut next_report = Instant::now();
     while peers.callers().is_empty() {
-        let awaited = join_all(config.other_seeds().map(may_be_a_member)).await.into_iter().flatten().join(", ");
+        let answers = join_all(config.other_seeds().map(may_be_a_member)).await;
+        let mut found = Answers { others: answers.len(), ..Answers::default() };
+        for (address, error) in answers.iter().flatten() {
+            error.iter().for_each(|error| found.note_if_stranger(address, error));
+        }
+        if began.elapsed() > GRACE && peers.callers().is_empty() {
+            found.ensure_among_friends(config)?;
+        }
+        let awaited = answers.into_iter().flatten().map(|(address, _)| address).join(", ");
         let objection =
             GrowthNote::of(config).zip(folder.charter()).and_then(|(note, it)| note.objection(it.id.mark(), folder));
         if awaited.is_empty() && objection.is_none() {
-            return;
+            break;
         }
         if Instant::now() >= next_report {
             match objection {
@@ -169,6 +185,7 @@ pub async fn await_callers(config: &Config, folder: &Folder, peers: &Peers, has_
         }
         sleep(ROUND_PAUSE).await;
     }
+    Ok(())
 }
 
 /// For a node that has a cluster: waits until another member of it is running. Fails if only strangers answer.
@@ -236,9 +253,7 @@ async fn ask_around(
             Ok((_, Standing::Opening)) => found.obstacles.push(format!("{address}: it is starting")),
             Err(error) => {
                 found.obstacles.push(format!("{address}: {error:#}"));
-                if let Some(Refusal::OtherCluster(_)) = error.downcast_ref() {
-                    found.strangers.push(format!("{address}: {error}"));
-                }
+                found.note_if_stranger(address, &error);
             }
         }
         found.others += 1;

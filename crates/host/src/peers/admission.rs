@@ -141,7 +141,7 @@ impl Peers {
 
     /// Other live processes that have a claim to the caller's name. A node that has only moved leaves none at its old address.
     async fn namesakes(&self, caller: &Card) -> Vec<Card> {
-        let probe = async |address: String| self.probe(&address.parse().ok()?).await;
+        let probe = async |address: String| self.probe(&address.parse().ok()?).await.ok();
         let found = match caller.info.name == self.info.name {
             true => vec![Some(self.card())],
             false => join_all(self.rival_addresses(caller).into_iter().map(probe)).await,

@@ -223,8 +223,8 @@ impl Peers {
     }
 
     /// Who is there. It changes nothing at either end.
-    pub async fn probe(&self, address: &Address) -> Option<Card> {
-        Some(timeout(PROBE_TIMEOUT, self.dial(address, Purpose::Probe)).await.ok()?.ok()?.1.from)
+    pub async fn probe(&self, address: &Address) -> Result<Card> {
+        Ok(timeout(PROBE_TIMEOUT, self.dial(address, Purpose::Probe)).await??.1.from)
     }
 
     async fn dial(&self, address: &Address, purpose: Purpose) -> Result<(Stream, Welcome)> {
