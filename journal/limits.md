@@ -105,7 +105,7 @@ condition instead, as `recover` does: for a disk that has moved, the missing nod
 The disks and clocks are the same in both. A refusal is safe in both, but then no date other than an object's own could ever pass for an object from before a restart, and `If-Unmodified-Since` with the present would always fail.
 The second history needs old copies of all disks or `recover`, which are beyond the fault model.
 
-The same goes for a date that a client gave the undone value, if it is that of the value before, or if it lay ahead and was taken from a listing.
+The same goes for a date that a client gave the undone value, if it is that of the value before. One that lay ahead is [an open bug](bugs/date-passes-after-recover.md).
 
 ## A delete beside a full node and a dead one
 

@@ -32,13 +32,18 @@ A recovery with too little room for its marks. And an undone date that was ahead
 
 - A range logs one empty entry 4 to 5 s after its last write. So only objects from its last seconds before a stop lose their own dates.
 - It keeps 16 spans. To drop the oldest would be unsafe, and to join any two would cost a node that restarts daily nearly all its dates. So a span that no write came just before is *quiet*, and those are joined first.
-- Answers show no `Last-Modified` that lies ahead, as HTTP demands. They show 3 s before the present, since the key's next value may get the present second.
 
 The marks stay for keys that are known to have lost an earlier write, where a span would reach back too far, and for ranges in format 6. If they find no room, the span does reach back.
 The leader's read before a write stays too: without it, no write with a date could pass during an upgrade.
 
 [One limit](../limits.md#fast-clocks-that-are-set-back-beside-a-rollback) is left.
 
-**Tests.** The stories in `dates/undone.rs`, and `a_last_modified_that_lies_ahead_is_not_shown`.
+**Still open.** No span has an undone date that a client gave, and that lay ahead. So it passes for the value before.
+
+We tried to show 3 s before the present in place of such a `Last-Modified`, and undid that. A key's `Past` leaves out a date that is far ahead, so it didn't cover the date shown.
+That then passed for the key's next value, with no fault at all: one that was restored with that date, or a put that took 3 s to commit. To doubt every value that follows a date which is far ahead would
+deny the key its own dates until that day.
+
+**Tests.** The stories in `dates/undone.rs`, of which two are expected to fail, and `the_last_modified_of_a_value_that_is_dated_ahead_passes_for_no_value_that_is_restored_over_it`.
 
 **Cost.** One more look-up of the key's replica for each get, and one read for each write with a date. After a restart of all nodes, a date between an object's own and that restart gets a needless 200 or 412.

@@ -218,7 +218,6 @@ impl Gate {
             let reads = is_safe || response.extensions().get::<crate::ShowsData>().is_some();
             link.set_shows_data(reads && response.status().is_success());
             self.correct_date(response.headers_mut());
-            self.cap_last_modified(response.headers_mut());
             // An HTTP/1.0 request is refused if it does not say where its body ends.
             let body_is_left = !link.is_read_whole() || (is_old && response.status().is_client_error());
             if draining.is_cancelled() || self.is_outdated() || body_is_left {

@@ -6,9 +6,6 @@ use oncekv_types::{Certainty, ClusterTime, Error, Format, Moment, Outlook, timeo
 use std::time::{Duration, SystemTime};
 use tokio::{sync::watch, time::timeout};
 
-/// Of a clock that goes uncorrected.
-const MOST_CLOCK_ERROR: Duration = Duration::from_secs(2);
-
 impl Gate {
     /// Call it once. Until then the outlook is the default.
     pub fn follow(&self, outlook: watch::Receiver<Outlook>) {
@@ -63,18 +60,6 @@ impl Gate {
         if self.outlook().clock_correction_seconds != 0 {
             let date = httpdate::fmt_http_date(self.time_of_day());
             headers.insert(header::DATE, date.try_into().expect("a date is plain text"));
-        }
-    }
-
-    /// HTTP allows no `Last-Modified` that lies ahead. Were its value undone, no [blind span](oncekv_types::BlindSpans) would have that date.
-    pub(crate) fn cap_last_modified(&self, headers: &mut HeaderMap) {
-        let Some(shown) = headers.get_mut(header::LAST_MODIFIED) else { return };
-        let (modified, now) =
-            (shown.to_str().ok().and_then(|it| httpdate::parse_http_date(it).ok()), self.time_of_day());
-        if modified.is_some_and(|modified| modified > now + MOST_CLOCK_ERROR) {
-            // Not the present second, which the key's next value may get.
-            let earlier = now - MOST_CLOCK_ERROR - Duration::from_secs(1);
-            *shown = httpdate::fmt_http_date(earlier).try_into().expect("a date is plain text");
         }
     }
 }

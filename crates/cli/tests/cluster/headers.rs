@@ -150,15 +150,15 @@ fn a_keyed_write_that_is_dated_ahead_is_refused() {
 }
 
 #[test]
-fn a_last_modified_that_lies_ahead_is_not_shown() {
+fn the_last_modified_of_a_value_that_is_dated_ahead_passes_for_no_value_that_is_restored_over_it() {
     let cluster = Cluster::start("--nodes 1");
-    let (node, key) = (cluster.node(1), crate::http::Node::OPEN);
-    assert_eq!(node.s3(key, "PUT", "/docs", &[], b"").status, 200);
-    assert_eq!(node.send("PUT", &kv("docs/k"), &[("Oncekv-Modified", "2999-01-01T00:00:00Z")], b"x").status, 200);
-    for answer in [node.get(&kv("docs/k")), node.s3(key, "HEAD", "/docs/k", &[], b"")] {
-        let shown = answer.header("last-modified");
-        assert!(!shown.contains("2999"), "{shown}");
-        assert_eq!(node.s3(key, "GET", "/docs/k", &[("if-modified-since", shown)], b"").status, 200);
+    let (node, now) = (cluster.node(1), std::time::SystemTime::now());
+    for (key, seconds) in (0..6).map(|seconds| (kv(&format!("k{seconds}")), seconds)) {
+        let put = |date: &str, body| assert_eq!(node.send("PUT", &key, &[("Oncekv-Modified", date)], body).status, 200);
+        put("2999-01-01T00:00:00Z", b"ahead");
+        let seen = node.get(&key).header("last-modified").to_owned();
+        put(&humantime::format_rfc3339_millis(now - std::time::Duration::from_secs(seconds)).to_string(), b"other");
+        assert_eq!(node.send("GET", &key, &[("If-Unmodified-Since", &seen)], b"").status, 412, "{seen}");
     }
 }
 

@@ -195,6 +195,20 @@ fn an_undone_date_that_is_ahead_of_the_clocks_does_not_hold_for_the_value_before
     assert_fails(cluster, lost);
 }
 
+/// A known issue: see `journal/bugs/date-passes-after-recover.md`.
+#[test]
+#[should_panic(expected = "a read passes")]
+fn an_undone_date_that_a_client_gave_ahead_does_not_hold_for_the_value_before() {
+    let cluster = &mut put_long_ago();
+    let images = Vec::from_iter(cluster.nodes().map(|node| cluster.image(node)));
+    let (ahead, mut put) = (second(&read(cluster, 0)) + 86_400, cluster.write("k", Some(100)));
+    let Change::Put { modified_unix_ms, .. } = &mut put.change else { unreachable!() };
+    *modified_unix_ms = Some(oncekv_types::GivenDate::new(ahead * 1000));
+    version(cluster.call(0, Request::Write(put)));
+    go_back_to(cluster, images);
+    assert_fails(cluster, ahead);
+}
+
 #[test]
 fn an_undone_date_does_not_hold_for_the_value_of_a_batch_that_ends_after_the_rollback() {
     let cluster = &mut put_long_ago();
