@@ -19,4 +19,4 @@
 | Refuse the rule until that date | A wrong year would then keep the source from expiring too, where now only its copies are late |
 | Mark the later values by their dates' milliseconds | One in 1,000 of the leap's values would have the mark, and go early |
 
-**Tests.** `a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix`, seen to fail, and the story after it. `a_rule_holds_among_another_cluster_s_rules_though_a_leap_has_dated_one_of_its_own_keys` is expected to fail.
+**Tests.** `a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix`, seen to fail, and the story after it; `a_mirrored_rule_that_is_dated_ahead_expires_just_the_values_that_it_does_at_its_source`. `a_rule_holds_among_another_cluster_s_rules_though_a_leap_has_dated_one_of_its_own_keys` is expected to fail.

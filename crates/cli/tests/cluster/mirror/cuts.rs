@@ -26,12 +26,18 @@ fn moving(from: &str, to: &str) -> String {
     format!("{}\n", json!({ "move": from, "to": to }))
 }
 
-/// Its large value travels in a request of its own, which is refused.
+/// A mirror waits this out, while a refusal ends it.
+fn outage() -> Verdict {
+    Verdict::Answer(503, json!({ "error": "unavailable", "message": "by the test" }))
+}
+
+/// Its large value travels in a request of its own, which fails. The others are staged.
 fn fail_to_copy_a_large_value(source: &Cluster, (relay, target): (&Relay, &Cluster)) {
     let (tell, told) = mpsc::channel();
-    at_each(relay, "PUT /v1/copy/value", move |_| tell.send(()).map_or(Verdict::Pass, |()| refusal()));
+    at_each(relay, "PUT /v1/copy/value", move |_| tell.send(()).map_or(Verdict::Pass, |()| outage()));
     let _running = Running::start(source, target, "mirror.log");
-    (0..2).for_each(|_| told.recv().unwrap());
+    (0..2).for_each(|_| until("it has tried the large value", || told.try_recv().is_ok()));
+    until("it has staged another", || last_report(source, "mirror.log")["keys"].as_u64() > Some(0));
 }
 
 #[test]
@@ -132,7 +138,7 @@ fn a_promotion_finishes_the_install_of_a_round_that_was_sealed() {
         _ => tell.send(()).map_or(Verdict::Pass, |()| refusal()),
     });
     batch(source.node(1), [moving("old", "new"), putting("a", "second")]);
-    told.recv().unwrap();
+    until("it has tried to install", || told.try_recv().is_ok());
     drop((running, told));
     assert_eq!(values(&target, ["a", "new"]), ["first", "-"]);
     mirror(&source, &target, "--promote").text();
@@ -150,7 +156,7 @@ fn neither_a_third_site_nor_a_backup_gets_a_cut_of_a_target_that_has_installed_h
     let is_refused = refuses.clone();
     // Two parts stage a key each, and only one of them gets to install it.
     at_each(&relay, "POST /v1/copy/write", move |number| {
-        if number > 3 && is_refused.load(Relaxed) { refusal() } else { Verdict::Pass }
+        if number > 3 && is_refused.load(Relaxed) { outage() } else { Verdict::Pass }
     });
     batch(first.node(1), ["a", "z"].map(|key| putting(key, "second")));
     until("the second site is torn", || node.get("/v1/kv/a").text() != node.get("/v1/kv/z").text());

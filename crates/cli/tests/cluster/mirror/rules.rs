@@ -43,6 +43,23 @@ fn a_target_erases_nothing_by_a_rule_that_its_source_has_lengthened_meanwhile() 
 }
 
 #[test]
+fn a_mirrored_rule_that_is_dated_ahead_expires_just_the_values_that_it_does_at_its_source() {
+    let [source, target] = sites();
+    put(&source, "tmp/before", "1");
+    source.run("rule set tmp/ --expire 1h").text();
+    // As it would be after a value from a leap of all clocks.
+    let mut settings = crate::locks::settings_of(source.node(1), "");
+    settings["rules"]["tmp/"]["rule"]["expire"]["since_unix_ms"] = 32_000_000_000_000u64.into();
+    crate::locks::replace_settings(source.node(1), &settings);
+    put(&source, "tmp/after", "1");
+    mirror(&source, &target, "--once").text();
+    mirror(&source, &target, "--promote").text();
+    put(&target, "tmp/later", "1");
+    target.run("rule set tmp/ --expire 1s").text();
+    until("two have expired", || target.run("ls").text() == "tmp/before\n");
+}
+
+#[test]
 fn no_value_shows_at_the_target_before_the_rule_that_was_set_before_it() {
     let ([source], (relay, target)) = (sites(), Relay::with_cluster());
     put(&source, "a", "1");

@@ -167,6 +167,20 @@ fn the_old_site_follows_at_once_if_both_have_only_expired_a_key_and_not_if_it_al
     assert_eq!(losses(&east, &west, ""), ["destroy a"]);
 }
 
+/// An open bug: see `journal/bugs/destroyed-version-returns-at-a-failback.md`.
+#[test]
+#[should_panic(expected = "the version has returned unasked")]
+fn the_old_site_keeps_a_version_destroyed_that_the_new_one_has_replaced() {
+    let [east, west] = sites();
+    east.run("rule set --all --history").text();
+    save_each(&east, &west, "a", &["1"]);
+    mirror(&east, &west, "--promote").text();
+    destroy(&east, "a", 0);
+    put(&west, "a", "2");
+    mirror(&west, &east, "--once");
+    assert!(!history(&east.node(1), "").contains(&"a=1".into()), "the version has returned unasked");
+}
+
 #[test]
 fn the_sites_switch_back_after_the_first_was_rebuilt() {
     let [east, west, rebuilt] = sites();
