@@ -20,6 +20,7 @@
 - [After a switch, a prefix's first rule never arrived](first-rule-after-a-switch-never-arrives.md)
 - [A full target never got the deletes that would make room](full-target-gets-no-deletes.md)
 - [A lost site left moved documents with neither name](lost-site-leaves-moved-keys-nameless.md)
+- [After `recover` of some ranges, each merge made a mirror diverge again](merge-after-recover-stops-a-mirror.md)
 - [A mirror that began in an outage exited, or copied nothing](mirror-begins-in-an-outage.md)
 - [A mirrored value had another id at the target](mirror-changes-ids.md)
 - [A mirror doubled a null version where no rule was left](mirror-doubles-a-null-version-without-a-rule.md)
@@ -29,15 +30,19 @@
 - [A mirror destroyed versions under a rule of its target's own that kept no more than the source's](mirror-frees-versions-under-the-targets-own-rule.md)
 - [A mirror took its own rule for a conflict](mirror-keeps-an-old-rule.md)
 - [A mirror's target kept the versions that its source had destroyed](mirror-keeps-destroyed-versions.md)
+- [A healthy mirror had 20 of 100 kept versions](mirror-lacks-kept-versions.md)
 - [A mirror's lag promised writes that the target lacked](mirror-lag-too-small.md)
 - [A mirror marked one date in a thousand as shared](mirror-marks-a-date-as-shared.md)
 - [A mirror destroyed versions that the target's own rule kept](mirror-misses-the-targets-own-rule.md)
 - [A standby kept a copy with no id once a mirror had replaced it](mirror-names-a-restored-copy.md)
 - [A mirror named only one conflicting version](mirror-names-one-conflicting-version.md)
 - [A mirror never followed a lifted expiry](mirror-never-follows-a-lifted-expiry.md)
+- [A backup or a mirror of a mirror's target could have half of a batch](mirror-of-a-mirror-is-torn.md)
+- [A mirror of edits took over twice its source's room](mirror-of-edits-takes-twice-the-room.md)
 - [A mirror of a prefix overlooked a wider rule that deletes its copies](mirror-of-prefix-ignores-wider-expiry.md)
 - [`mirror --once` succeeded without the rules](mirror-once-leaves-rules-behind.md)
 - [A mirror's rules and buckets took no notice of the target's kept versions](mirror-overlooks-kept-versions.md)
+- [`mirror --overwrite` took a last copy, and undid deletes, without listing them](mirror-overwrite-omits-losses.md)
 - [A mirror's read showed text that edits had removed](mirror-read-shows-removed-text.md)
 - [A mirror replaced its target's own null version](mirror-replaces-the-targets-own-null-version.md)
 - [A mirror could skip a version that came back after a delete, and cut too many parts](mirror-skips-a-version-that-comes-back.md)
@@ -52,6 +57,7 @@
 - [An old mirror destroyed a version after `--promote`](old-mirror-destroys-a-version-after-promote.md)
 - [An old mirror set a rule after `--promote`](old-mirror-sets-rule-after-promote.md)
 - [`--promote` succeeded for an ended mirror, while another wrote the same keys](promote-of-an-ended-prefix.md)
+- [A promoted target of a mirror had half of a batch, and documents with no name](promoted-mirror-is-no-state-of-its-source.md)
 - [Switching back to a rebuilt site could erase the older history](rebuilt-site-takes-the-older-history.md)
 - [After `recover`, a mirror undid a restore](recover-has-the-mirror-undo-a-restore.md)
 - [An edited value that was renamed often stopped all overwrites at a mirror](renamed-edited-value-stalls-a-mirror.md)
@@ -59,10 +65,13 @@
 - [A waiting `mirror --resume` undid a later `--promote`](resume-undoes-a-later-promote.md)
 - [A reverse mirror removed the first site's own rules](reverse-mirror-removes-own-rules.md)
 - [After a rollback of its source, the mirror destroyed the last copies of versions](rollback-has-the-mirror-destroy-versions.md)
+- [A second process of a new mirror said that the target had diverged](second-mirror-process-calls-a-new-target-unrelated.md)
 - [Slow notes hid the mirror's lag](slow-notes-hide-the-mirrors-lag.md)
+- [A switch that had stalled promoted a later copy, and locked the site in use](stalled-switch-promotes-a-later-mirror.md)
 - [After a switch and back, a standby could not get its history again](standby-loses-history-over-a-switch.md)
 - [After a switch, an expiry in a suspended bucket left the sites different](suspended-expiry-after-a-switch.md)
 - [After a switch back to a rebuilt site, each key became a conflict at its next change](switch-back-to-a-rebuilt-site.md)
+- [A switch of a prefix inside a bucket left both sites locked](switch-inside-a-bucket-locks-both-sites.md)
 - [A switch destroyed a version that only an undone drill had destroyed](switch-repeats-a-drills-destruction.md)
 - [A target erased versions by a rule that its source had lengthened](target-erases-versions-by-an-old-rule.md)
 - [A delete that never left the lost site was undone](unsent-delete-is-undone-after-a-switch.md)
@@ -104,6 +113,7 @@
 - [A backup in parts had a bucket's objects, and not the bucket](parts-backup-loses-its-buckets.md)
 - [Running a restore again left extra markers, or failed, for values that had expired](repeated-restore-of-expired-values.md)
 - [A backup that began again kept its first attempt's buckets and access keys](restarted-backup-keeps-old-keys.md)
+- [After a killed restore, an unrelated one replaced the prefix's values](restore-after-a-killed-one-replaces-values.md)
 - [A restore called a live access key revoked](restore-calls-a-live-key-revoked.md)
 - [A restore changed the S3 ETag of each object that was put through HTTP or edited](restore-changes-s3-etags.md)
 - [A restore into release 0.5.0 failed for values that would never expire there](restore-fears-an-expiry-that-never-comes.md)
@@ -111,10 +121,6 @@
 - [A restore deleted the large value that it had just put](restore-loses-large-value.md)
 - [After a restore, an old date gave 304 for a later value](restore-loses-shared-date.md)
 - [A restore took a kept version out of its history](restore-moves-a-kept-version.md)
-- [After a promotion, the date of a lost value passed for the one before it](date-passes-after-a-promotion.md)
-- [Two restores at once took each other's staged rows](restores-drop-each-other-s-rows.md)
-- [After a killed restore, an unrelated one replaced the prefix's values](restore-after-a-killed-one-replaces-values.md)
-- [An owner's copy could fill the cluster's table of rules](owner-s-copy-fills-the-rules.md)
 - [A restore never ended at an expired version](restore-of-expired-version-never-ends.md)
 - [A restore put a destroyed version on top of later ones](restore-puts-old-version-on-top.md)
 - [A restore stored access keys and expiries that the cluster's format lacked](restore-stores-a-later-format.md)
@@ -123,6 +129,7 @@
 - [A restored history was not the backup's](restored-histories-differ.md)
 - [A restore of 10,000 tiny parts was answered after 30 s](restored-parts-answered-late.md)
 - [A restore's rules deleted values](restored-rules-delete.md)
+- [Two restores at once took each other's staged rows](restores-drop-each-other-s-rows.md)
 - [A deleted bucket came back without its versioning](second-restore-leaves-a-bucket-unversioned.md)
 - [A second restore undid an admin's changes of the rules](second-restore-undoes-rule-changes.md)
 - [A slow backup's scan was closed as idle](slow-backup-taken-for-idle.md)
@@ -161,7 +168,7 @@
 - [During an upgrade, a late first attempt undid a later put](late-first-attempt-across-upgrade.md)
 - [A merge ended a point from just after an upgrade from format 4](merge-ends-a-point-after-format-4.md)
 - [A value that was replaced during the upgrade kept its pieces for ten minutes](pieces-stay-after-an-upgrade.md)
-- [Raising folders can keep a real node out (open)](raise-splits-lineages.md)
+- [Raising folders can keep a real node out](raise-splits-lineages.md)
 - [An edit that got 413 applied when it was repeated after `finish-upgrade`](refused-edit-applies-after-upgrade.md)
 - [During an upgrade, pyarrow's delete applied twice behind a proxy](resend-through-proxy-during-upgrade.md)
 - [Attempts on both sides of `finish-upgrade` both applied](s3-attempts-straddle-finish-upgrade.md)
@@ -177,6 +184,7 @@
 ## Purges
 
 - [The purge of one account ended other accounts' points](prefix-purge-ends-other-points.md)
+- [The purge of a prefix leaves the old name of a value that was moved into it](prefix-purge-leaves-an-old-name.md)
 - [The purge of a prefix left the draft of a value that was moved before format 6](prefix-purge-misses-an-older-move.md)
 - [A purge called an account gone whose versions could all be read](purge-calls-kept-versions-gone.md)
 - [`purge` compressed keys that were excepted from compression](purge-compresses-excepted-keys.md)
@@ -195,6 +203,7 @@
 - [A purge's advice left versions](purge-s-advice-leaves-versions.md)
 - [`purge` said OK while range bounds had deleted keys' names](purge-said-ok-beside-bounds.md)
 - [A purge stored each version whole, once their base had been destroyed](purge-stores-each-version-whole.md)
+- [A purge said OK, and left text that an edit had removed](purge-takes-one-edit-for-another.md)
 - [After a purge, splits filled the index with copies of receipts](purge-then-saves-bloat-index.md)
 - [A purge waited for room without end](purge-waits-for-room.md)
 - [A split just after a purge wrote a deleted name to every disk](split-after-a-purge-brings-back-a-name.md)
@@ -221,6 +230,7 @@
 - [`recover` undid a rule that keeps history, and later saves kept no version](recover-undoes-a-history-rule.md)
 - [A recovered range took "unknown" for "none"](recovered-range-forgets-its-flags.md)
 - [A recovered range didn't know of an undone rule, and kept no versions](recovered-range-lacks-the-note-of-an-undone-rule.md)
+- [A recovered range served before the survivors had stored it](recovered-range-serves-before-it-is-announced.md)
 - [After a recovery, ranges could skip the note of a change of rules](recovered-serial-is-not-noted.md)
 - [One forced recovery turned the simulator's checks off for every key](recovery-excuses-every-key.md)
 - [A later route hid a recovery](recovery-hidden-by-later-route.md)
@@ -284,7 +294,7 @@
 
 - [`rule accept-clocks` expired keys early](accepting-the-clocks-expires-keys-early.md)
 - [Kept versions of the key `BUCKET/` broke listings, and kept the bucket](bucket-s-own-key-breaks-version-listing.md)
-- [Idle nodes wrote a checkpoint every few seconds (open)](calendars-never-rest.md)
+- [Idle nodes wrote a checkpoint every few seconds](calendars-never-rest.md)
 - [`can-stop` counted on nodes whose certificates had expired](can-stop-counts-expired-nodes.md)
 - [The simulator demanded health of disks that were full of versions](check-asked-health-of-disks-full-of-versions.md)
 - [A rule expired values from before it](clocks-decided-what-came-before-a-rule.md)
@@ -296,7 +306,10 @@
 - [A cursor was refused beside `versions`](cursor-refuses-versions.md)
 - [Deletes of an absent key used up its versions](deletes-of-an-absent-key-lock-it.md)
 - [A destroyed version stayed once its tombstone had gone](destroyed-version-outlives-its-tombstone.md)
+- [A version that the old source had destroyed returns when it follows the new one (open)](destroyed-version-returns-at-a-failback.md)
 - [A key that was being edited expired, if its put had given a date that was ahead](edit-after-a-date-ahead-expires-early.md)
+- [An expired cross-signature degraded the status, and blocked renewal](expired-cross-signature-counts-as-own-end.md)
+- [Expired access keys blocked new ones](expired-keys-blocked-new-ones.md)
 - [A value expired at once, because the node that took it had a slow clock](expiry-from-a-slow-clock.md)
 - [One value's attributes stopped every restore and mirror](expiry-pushes-attributes-past-their-limit.md)
 - [A start with fast clocks kept all later versions until that date](fast-clocks-at-a-start-keep-later-versions.md)
@@ -316,6 +329,7 @@
 - [A put's expiry was dropped by a node of 0.4.0](old-node-ignores-an-expiry.md)
 - [One key stopped its range's expiry](one-key-stops-expiry.md)
 - [One rebooted machine made expiry late, and an accepted leap erased no version](one-reboot-delays-expiry.md)
+- [An owner's copy could fill the cluster's table of rules](owner-s-copy-fills-the-rules.md)
 - [A paged scan lost a large kept version](paged-scan-loses-a-large-kept-version.md)
 - [Kept versions didn't count towards a part's size](parts-ignore-kept-versions.md)
 - [A backup in parts had kept versions of different times](parts-miss-an-erased-version.md)
@@ -331,6 +345,7 @@
 - [A base that versions share was counted many times, or not at all](shared-bases-miscounted.md)
 - [Short leaps of the clocks still expired keys early](short-leaps-expire-keys.md)
 - [A slow copy named no version](slow-copy-has-no-version-id.md)
+- [After a power cut of all, ranges waited for a member that had long been dead](suspended-member-holds-up-a-cold-start.md)
 - [A suspension ended in a removal](suspension-ends-in-removal.md)
 - [After a suspension, a rule destroyed a version](suspension-lets-a-rule-destroy-a-version.md)
 - [Suspending a bucket's versioning turned off the history of a shorter prefix](suspension-turns-off-a-wider-rule.md)
@@ -382,6 +397,7 @@
 - [S3's copy dropped the attributes that came through HTTP](s3-copy-drops-attributes.md)
 - [S3 ignored what a request said, and cut, garbled or emptied the object](s3-ignores-what-a-request-says.md)
 - [A page of an S3 listing was no one point in time](s3-page-is-no-one-point.md)
+- [S3 refused requests that ask for nothing, and one error had no message](s3-refused-requests-that-ask-for-nothing.md)
 - [Retries of copies, parts and bucket changes undid later requests](s3-retries-undo-later-requests.md)
 - [Slow puts of one large signed chunk kept 16 MiB each](signed-chunks-memory.md)
 - [A node with a slow clock listed new objects as old](slow-node-lists-new-objects-as-old.md)
@@ -395,6 +411,7 @@
 - [A plain `rule accept-clocks` still expired keys early](accepted-outage-hides-slow-clocks.md)
 - [A leap of one node's boot clock ended receipts early](clock-leap-ends-receipts.md)
 - [A date condition held for an object that had changed](date-conditions-miss-a-write.md)
+- [After a promotion, the date of a lost value passed for the one before it](date-passes-after-a-promotion.md)
 - [A leader that was new, or had restarted, dated a put before the key's last value](dates-forgotten-by-a-new-leader.md)
 - [A date condition missed a put that followed a delete](dates-miss-a-put-after-a-delete.md)
 - [A deleted value's date in the future had all new objects dated ahead](deleted-date-moves-all-others.md)
@@ -443,7 +460,7 @@
 - [The repeat of a batch with a large put got 507](repeated-batch-needs-room.md)
 - [The resend of an applied put got 507](resend-on-a-full-cluster.md)
 - [pyarrow's put applied twice if its `100 Continue` was lost](resent-put-that-heard-nothing.md)
-- [A nearly full node that restarts is sent more than it can hold (open)](restarted-node-s-room-is-spent-twice.md)
+- [A nearly full node that restarts is sent more than it can hold](restarted-node-s-room-is-spent-twice.md)
 - [Retried batches of deletes took a node past its memory](retried-batch-fills-memory.md)
 - [Retries of s5cmd and rclone apply twice](retries-without-an-id.md)
 - [The retry of a refused S3 call could be refused in another way](retry-gets-another-refusal.md)
@@ -476,6 +493,7 @@
 - [Points outlived two more kinds of rollback](points-outlive-two-more-rollbacks.md)
 - [A point got 410 just after a restart of all nodes](restart-of-all-ends-a-fresh-point.md)
 - [A scan of a moved value kept its draft through the purge of its old folder](scan-keeps-a-moved-draft.md)
+- [A scan of changes with a wait of 2 s took 17 s](scan-of-changes-outlasts-its-wait.md)
 - [A scan of changes outlasted its wait](scan-outlasts-its-wait.md)
 - [A scan with an empty end gave every key](scan-with-an-empty-end.md)
 - [A scan lost its large values, and its cursor then gave broken answers for ever](scans-lost-large-values.md)
@@ -492,10 +510,12 @@
 - [A batch of values with thousands of attributes held up its leader](batch-of-many-attributes-stalls-leader.md)
 - [A batch of long keys could overrun the shortest journal](batch-overruns-short-journal.md)
 - [A batch's keys stayed locked on a full index](batch-stays-locked-on-a-full-index.md)
+- [Many renames of folders at once took a node past its memory](batches-of-moves-take-too-much-memory.md)
 - [A stream of batches starved other writes, and slowed scans](batches-starve-other-writes.md)
 - [A catch-up revived a moved key on one replica, and the replicas diverged](catch-up-revives-a-moved-key.md)
 - [A copy dropped the last blobs of moved values](copy-drops-moved-value.md)
 - [An idle disk wrote only 190 batches a second](empty-queue-spaces-batches.md)
+- [A full node dropped renamed values, and `recover` named none](full-node-drops-renamed-values.md)
 - [Two limits at once: long histories, and large batches on a full disk](limits-in-pairs.md)
 - [A moved value lost its old name at the target too early](moved-value-loses-its-old-name-too-early.md)
 - [A former member could not lend a value that had been moved](moved-value-on-a-former-member.md)
@@ -555,6 +575,7 @@
 - [After a long cut, all access keys got 503 though a majority had never stopped](returned-node-vouches-for-no-key.md)
 - [A rolling reboot with slow clocks failed writes on the nodes that stayed up](slow-reboots-in-turn.md)
 - [An old disk of a sole voter elected itself](sole-voter-on-old-disk.md)
+- [The status advised a vouch that could not help](status-advises-a-useless-vouch.md)
 - [After the upgrade, a successor that had lost its rank was still written off](successor-without-a-rank.md)
 - [The check of tombstones read a replica that had been replaced](tombstone-check-reads-a-replaced-replica.md)
 - [A range in doubt kept peers from hearing of a disk](two-old-disks-beside-a-waiting-range.md)
@@ -592,9 +613,11 @@
 - [A merge of incomplete copies lost a put that a follower's log had](merge-passes-over-other-logs.md)
 - [A merge of incomplete copies undid puts that an intact row had](merge-refutes-a-right-guess.md)
 - [Merges made skips that belonged to no stop](merges-multiply-skips.md)
+- [A preview of `recover` missed a range that the status took for a fresh split](preview-trusts-the-status.md)
 - [A put that met a split sometimes waited for a tick](put-beside-a-split-waits-a-tick.md)
 - [A put that met a split waited for a tick](put-waits-a-tick-at-a-split.md)
 - [A merge of two ranges could end the refusal of repeats early](range-merge-shortens-caveat.md)
+- [Draining Kubernetes' machines failed saves](ready-before-caught-up.md)
 - [A repair kept choosing a node that the leader couldn't reach](repair-insists-on-unreachable-node.md)
 - [A repair paused whenever placement moved](repair-waits-anew.md)
 - [Requests for a range with no leader kept a node from finding the next range](route-inquiry-starves.md)
@@ -613,6 +636,7 @@
 
 - [On btrfs, overwrites filled a disk that was 60% full](btrfs-overwrites-fill-disk.md)
 - [Copies and moves were accepted that no empty disk could hold](copies-outgrow-the-disk.md)
+- [A key without room for its history stopped a whole copy](copy-stops-at-a-key-without-room-for-its-history.md)
 - [A leader went on proposing deletes while both followers' disks had stalled](deletes-pile-up-beside-stalled-disks.md)
 - [A delta kept a base far larger than its compressed value](delta-keeps-large-base.md)
 - [An earlier copy of the journal went unseen](earlier-journal-goes-unseen.md)
@@ -660,7 +684,7 @@
 - [A catch-up delayed its own pings, and never ended](catch-up-chokes-its-link.md)
 - [Catch-up took over a gigabyte for values with many attributes](catch-up-pages-memory.md)
 - [A catch-up wrote every moved row in one turn](catch-up-writes-all-moves-at-once.md)
-- [A node that has just mended its index may pass for an old copy (open)](caught-up-node-has-yet-to-store-its-epoch.md)
+- [A node that has just mended its index may pass for an old copy](caught-up-node-has-yet-to-store-its-epoch.md)
 - [A move or a stand-in hid every other fault of its range](change-under-way-hides-a-fault.md)
 - [Copies of a few ranges made all of a node's other replicas fall behind](copies-starve-sound-replicas.md)
 - [A backup of a copied folder saved the original's keys](copy-backs-up-the-original.md)
@@ -687,6 +711,7 @@
 - [A node behind a wrong MTU kept its leaders](large-packets-lost.md)
 - [A leader with a damaged entry resigned before a successor could be elected](leader-gives-way-too-soon.md)
 - [One overlong bound stopped every replica, again at each start](long-bounds.md)
+- [Two old disks passed over a node that had returned, and a dead stranger stopped every range](long-silent-node-is-passed-over.md)
 - [A node that has lost its list of files starts slowly (open)](lost-list-of-files-takes-long.md)
 - [A node with a value's last copy was called safe to erase](member-leaves-with-the-last-copy.md)
 - [Lawful requests took a node to 2 GiB](memory-charged-by-the-wire.md)
@@ -694,6 +719,7 @@
 - [One broken link stopped every wide scan, and the writes through its ends](one-broken-link.md)
 - [Beside a dead node, a replica with no room to catch up stopped its range (reads fixed, deletes open)](partial-copy-and-a-dead-node.md)
 - [A listing made an object unwritable](range-ends-just-after-a-key.md)
+- [A range could miss a stop of all nodes](range-misses-a-stop.md)
 - [A former node had the cluster's only node written off](real-node-written-off.md)
 - [A range stayed unavailable, because its best log couldn't be relayed](relay-meets-a-diverged-log.md)
 - [A trustee released a replica though the third voter had never been away](release-beside-broken-link.md)
@@ -709,9 +735,11 @@
 - [A slow name server kept a node out](slow-name-server.md)
 - [A write that waited in a frozen node applied late, if another started with a slow clock](slow-start-revives-a-frozen-write.md)
 - [A leader whose disk stalled during a move held saves for 2 s](stall-during-a-move-holds-saves.md)
+- [A leader whose disk stalled kept its ranges until the stall ended](stall-goes-unproven.md)
 - [A disk that stalled still held some saves for the whole stall](stall-holds-saves-for-a-second.md)
 - [A node of another cluster had a single node written off](stranger-writes-off-single-node.md)
 - [A short overload became an outage that did not end](surge-never-ends.md)
+- [Three kinds of machine ended a node, and it didn't say why](unnamed-needs-of-a-machine.md)
 - [A node that had not rebooted made expiry follow a leap](unrebooted-node-brings-back-a-later-time.md)
 - [`cp -r` stored nothing through a slow uplink](uploads-on-a-slow-link.md)
 
@@ -743,6 +771,7 @@
 
 - [One dead connection was never noticed](dead-connection.md)
 - [Two equal values in a rotation passed for a swap](equal-values-unguard-a-move.md)
+- [Saves through a proxy got 502, and those through CloudFront 403](gateways-meet-refusals.md)
 - [The check of long turns allowed too little for held inquiries](long-turn-check-missed-a-second-look-up.md)
 - [Three omissions only warned](omissions-that-only-warned.md)
 - [Parity mended 3% of a table only if that was one stretch](parity-short-of-three-percent.md)
