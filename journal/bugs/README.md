@@ -682,6 +682,7 @@
 
 - [Broken links held up a move for good, and could stop its range](broken-links-hold-a-move.md)
 - [A catch-up delayed its own pings, and never ended](catch-up-chokes-its-link.md)
+- [The status overestimates a catch-up while new keys take all of the disks (open)](catch-up-of-new-keys-is-overestimated.md)
 - [Catch-up took over a gigabyte for values with many attributes](catch-up-pages-memory.md)
 - [A catch-up wrote every moved row in one turn](catch-up-writes-all-moves-at-once.md)
 - [A node that has just mended its index may pass for an old copy](caught-up-node-has-yet-to-store-its-epoch.md)
