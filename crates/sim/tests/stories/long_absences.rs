@@ -407,25 +407,32 @@ fn a_founder_that_hangs_before_it_has_a_record_can_return() {
     }
 }
 
+/// Two of a range's nodes are lost, and a fourth doesn't hear of the recovery. Returns the kept node, the lost ones, and that one.
+fn recover_beside_a_deaf_node(cluster: &mut Cluster) -> (usize, [usize; 2], usize) {
+    use oncekv_wire::{Message, Op};
+    let [kept, lost @ ..] = members(cluster, "k");
+    let stranger = cluster.nodes().find(|node| *node != kept && !lost.contains(node)).unwrap();
+    lost.into_iter().for_each(|node| cluster.destroy(node));
+    cluster.sleep(rescue::WAIT);
+    let rescues = cluster.eventually("no preview", |cluster| cluster.preview_recovery_at(kept));
+    cluster.script.censor = Some(Box::new(move |from, to, message| match message {
+        Message::Route(_) | Message::Group(_) | Message::Call { op: Op::Report(_), .. } => to == stranger,
+        Message::Return { .. } => from == kept && to == stranger,
+        _ => false,
+    }));
+    let rescue = rescues.iter().find(|it| it.range.span.contains(&Key::user("k").unwrap())).unwrap();
+    assert_eq!(cluster.call(kept, rescue.request()), Err(Error::OutcomeUnknown));
+    (kept, lost, stranger)
+}
+
 /// A survivor that has not heard of the new range would let the lost nodes serve the old one.
 #[test]
 fn a_recovered_range_serves_nothing_until_every_survivor_has_stored_it() {
-    use oncekv_wire::{Message, Op};
     for restarts in [false, true] {
         tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
-            let [kept, lost @ ..] = members(cluster, "k");
+            let [kept, ..]: [_; 3] = members(cluster, "k");
             let written = version(cluster.put(kept, "k", 9000));
-            let stranger = cluster.nodes().find(|node| *node != kept && !lost.contains(node)).unwrap();
-            lost.into_iter().for_each(|node| cluster.destroy(node));
-            cluster.sleep(rescue::WAIT);
-            let rescues = cluster.eventually("no preview", |cluster| cluster.preview_recovery_at(kept));
-            cluster.script.censor = Some(Box::new(move |from, to, message| match message {
-                Message::Route(_) | Message::Group(_) | Message::Call { op: Op::Report(_), .. } => to == stranger,
-                Message::Return { .. } => from == kept && to == stranger,
-                _ => false,
-            }));
-            let rescue = rescues.iter().find(|it| it.range.span.contains(&Key::user("k").unwrap())).unwrap();
-            assert_eq!(cluster.call(kept, rescue.request()), Err(Error::OutcomeUnknown));
+            let (kept, lost, _) = recover_beside_a_deaf_node(cluster);
             if restarts {
                 cluster.kill(kept);
                 cluster.start(kept);
@@ -437,4 +444,22 @@ fn a_recovered_range_serves_nothing_until_every_survivor_has_stored_it() {
             lost.into_iter().for_each(|node| cluster.take_over(node));
         });
     }
+}
+
+#[test]
+fn a_second_recovery_ends_the_wait_for_a_survivor_that_died_in_the_first() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        let written = version(cluster.put(0, "k", 9000));
+        let (kept, lost, stranger) = recover_beside_a_deaf_node(cluster);
+        cluster.destroy(stranger);
+        cluster.script.censor = None;
+        cluster.sleep(secs(70));
+        assert_eq!(cluster.get(kept, "k"), Err(Error::Unavailable));
+        for rescue in cluster.eventually("no preview", |cluster| cluster.preview_recovery_at(kept)) {
+            cluster.call(kept, rescue.request()).unwrap();
+        }
+        assert_eq!(version(cluster.get(kept, "k")), written);
+        cluster.recover_and_accept();
+        lost.into_iter().chain([stranger]).for_each(|node| cluster.take_over(node));
+    });
 }
