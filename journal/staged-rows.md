@@ -54,7 +54,7 @@ breaks that. Rather than teach all three, the install renews the stamps of the r
 
 A scan shows a committed batch's versions before they have stamps, and gave them the greatest. A copy would have kept them there. The intent now has their order.
 
-An owner may stage any order up to 2^62. A range that has one so high can't be mirrored on, also for its other prefixes. No cluster's time gets there.
+An owner may stage any order up to 2^62 beyond the present. That limit [must rise with the time](bugs/greatest-order-stops-other-prefixes-copies.md).
 
 ## The tombstone
 

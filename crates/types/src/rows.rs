@@ -1,6 +1,6 @@
 //! A *row* is a key's current value, one of its kept versions, or a marker. A copy has the same rows as its source.
 
-use crate::{Attributes, Item, PIECES, Stamp, Version, VersionInfo};
+use crate::{Attributes, ClusterTime, Item, PIECES, Stamp, Version, VersionInfo};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::{fmt, num::NonZeroU64, str::FromStr};
@@ -21,9 +21,14 @@ pub struct Order {
 pub struct BadOrder;
 
 impl Order {
-    /// No cluster's time gets so far, and a range can count on from here for good.
-    pub const GREATEST: Stamp = Stamp(1 << 62);
+    /// No cluster's time gets so far.
+    pub const BEYOND_TIME: Stamp = Stamp(1 << 62);
     pub(crate) const BITS: u32 = 65;
+
+    /// The greatest that may be staged at this time. It rises faster than a range counts on, so that range's rows can be copied again.
+    pub fn greatest_at(time: ClusterTime) -> Stamp {
+        Stamp(Self::BEYOND_TIME.0 + Stamp::at(time).0)
+    }
 
     /// As keys and scans have it, with the newest first.
     pub(crate) fn number(self) -> u128 {
@@ -118,6 +123,18 @@ impl Item {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_follows_the_greatest_order_can_be_staged_a_moment_later() {
+        let check = |stamp: u64, time_ms| {
+            let (order, (ticket, round, row, content, guard)) =
+                (Order { stamp: Stamp(stamp), is_marker: false }, Default::default());
+            crate::Stage { ticket, round, order: Some(order), row, content, guard }.check(ClusterTime(time_ms)).is_ok()
+        };
+        let greatest = Order::greatest_at(ClusterTime(5000)).0;
+        assert!(check(greatest, 5000) && !check(greatest + 1, 5000));
+        assert!(check(greatest + 60_000, 5001));
+    }
 
     #[test]
     fn an_order_comes_back_from_its_text_which_sorts_the_newest_first() {

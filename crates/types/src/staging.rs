@@ -112,7 +112,7 @@ impl Content {
 
 impl Stage {
     /// Whether writes could have made it. Check one from outside before any work is done on it.
-    pub fn check(&self) -> Result<(), BadRow> {
+    pub fn check(&self, now: crate::ClusterTime) -> Result<(), BadRow> {
         let is_marker = self.order.is_some_and(|order| order.is_marker);
         let is_sound = |row: &Row| {
             row.replaced_unix_ms.is_some() == self.order.is_some()
@@ -127,7 +127,7 @@ impl Stage {
                 && size_bytes.max(content.blob.fingerprint().size_bytes) as usize <= MAX_VALUE_BYTES
                 && (content.base.is_some() || !content.is_delta())
         };
-        let has_place = self.order.is_none_or(|order| order.stamp <= Order::GREATEST);
+        let has_place = self.order.is_none_or(|order| order.stamp <= Order::greatest_at(now));
         let is_good = has_place && self.row.iter().all(is_sound) && self.content.iter().all(fits_row);
         is_good.then_some(()).ok_or(BadRow)
     }

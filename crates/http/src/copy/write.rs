@@ -14,8 +14,8 @@ use oncekv_gate::{Upload, UploadError, WRITE_BYTES};
 use oncekv_large::{Body, Claims, MAX_LARGE_BYTES};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Condition, Content, Error, Install, Installed, Installing, Key, MAX_VALUE_BYTES, MirrorRefusal, Outcome, Row, Span,
-    Stage, Value, Write,
+    ClusterTime, Condition, Content, Error, Install, Installed, Installing, Key, MAX_VALUE_BYTES, MirrorRefusal,
+    Outcome, Row, Span, Stage, Value, Write,
 };
 use std::time::Duration;
 
@@ -33,12 +33,12 @@ fn staged(answer: Answer) -> Staged {
     }
 }
 
-fn check_row(call: &Call, key: &Key, stage: &Stage) -> Result<(), Failure> {
+fn check_row(call: &Call, key: &Key, stage: &Stage, now: ClusterTime) -> Result<(), Failure> {
     call.grant.require_key(Role::Owner, key)?;
     if !key.could_be_stored() || key.name().is_empty() || stage.guard.is_some() {
         return Err(bad_body("no row has this key, or a guard"));
     }
-    stage.check().map_err(|error| bad_body(error).about(key))
+    stage.check(now).map_err(|error| bad_body(error).about(key))
 }
 
 async fn install(call: &Call, mut install: Install) -> Result<Installed, Failure> {
@@ -100,7 +100,7 @@ impl Api {
         let (mut rows, mut value_bytes, mut own_bytes) = (Vec::new(), 0, 0);
         while !body.is_empty() {
             let (key, mut stage): (Key, Stage) = take(&mut body)?;
-            check_row(call, &key, &stage)?;
+            check_row(call, &key, &stage, self.gate.cluster_time(self.service.now()))?;
             if let Some(content) = &mut stage.content {
                 take_blob(&mut body, content).ok_or_else(|| bad_body("a value is damaged").about(&key))?;
                 value_bytes += content.fingerprint.size_bytes as usize;
@@ -127,7 +127,7 @@ impl Api {
         }
         let (head_bytes, mut first) = (record_bytes(&first).unwrap_or_default() as u64, first.freeze());
         let StageLarge { key, stage, value } = take(&mut first)?;
-        check_row(call, &key, &stage)?;
+        check_row(call, &key, &stage, self.gate.cluster_time(self.service.now()))?;
         let (parts, is_value) = (value.parts as usize, stage.order.is_none_or(|order| !order.is_marker));
         let row = stage.row.clone().filter(|_| is_value && stage.content.is_none() && parts <= MAX_PARTS);
         let row = row.ok_or_else(|| bad_body("this row has no large value"))?;

@@ -194,7 +194,8 @@ impl Cluster {
         self.list_values(copier.source.clone(), copier, |cluster, mut copier, mut listed| {
             // A batch of format 6 has no order until it has been carried out.
             listed.retain(|it| {
-                it.1.size_bytes() <= MOST_VALUE_BYTES && it.1.kept_order().is_none_or(|it| it.stamp < Order::GREATEST)
+                it.1.size_bytes() <= MOST_VALUE_BYTES
+                    && it.1.kept_order().is_none_or(|it| it.stamp < Order::BEYOND_TIME)
             });
             let mut histories = Vec::from_iter(listed.chunk_by(|one, next| one.0 == next.0));
             histories.sort_by_key(|history| std::cmp::Reverse(history[0].1.stamp()));
@@ -216,7 +217,7 @@ impl Cluster {
         let (wanted, ticket) = (copier.wanted.get(name).cloned(), copier.ticket.within(&Span::only(key))[0].1);
         let row = wanted.as_ref().map(|it| it.row.clone());
         let stage = Stage { ticket, round: copier.round, order: *order, row, content: content.clone(), guard: None };
-        assert_eq!(stage.check(), Ok(()), "wrong copy: a scan gave {stage:?}");
+        assert_eq!(stage.check(oncekv_types::ClusterTime(0)), Ok(()), "wrong copy: a scan gave {stage:?}");
         let write = Write::new(key.clone(), Change::Stage(stage.into()), Condition::default());
         self.ask_then(Request::Write(write), move |cluster, answer| match (outcome(answer), wanted) {
             (Ok(Outcome::Staged), wanted) => {
