@@ -159,7 +159,7 @@ pub struct Stamps {
 }
 
 /// How far back a range can tell copies what has become of its rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct RowHorizons {
     /// See [`Stamps::history_horizon`].
     #[n(0)]
@@ -167,11 +167,18 @@ pub struct RowHorizons {
     /// See [`Stamps::staged_horizon`].
     #[n(1)]
     pub staged: Stamp,
+    /// Whether it has ever staged a row. Until then, nothing looks for one.
+    #[cbor(n(2), default, skip_if = "is_default")]
+    pub has_staged: bool,
 }
 
 impl RowHorizons {
     fn and(self, other: Self) -> Self {
-        Self { history: self.history.max(other.history), staged: self.staged.max(other.staged) }
+        Self {
+            history: self.history.max(other.history),
+            staged: self.staged.max(other.staged),
+            has_staged: self.has_staged || other.has_staged,
+        }
     }
 }
 
@@ -208,9 +215,25 @@ impl Stamps {
         self.row_horizons().staged
     }
 
+    pub fn has_staged(&self) -> bool {
+        self.row_horizons().has_staged
+    }
+
+    /// Whether a key may have kept or staged rows.
+    pub fn has_histories(&self) -> bool {
+        self.has_kept || self.has_staged()
+    }
+
+    /// The entry that is being applied stages a row, which is to be a kept one if it has an order.
+    pub fn note_staged(&mut self, order: Option<crate::Order>) {
+        self.row_horizons = Some(RowHorizons { has_staged: true, ..self.row_horizons() });
+        self.has_kept |= order.is_some();
+        order.iter().for_each(|order| self.note_order(order.stamp));
+    }
+
     fn row_horizons(&self) -> RowHorizons {
         let history = if self.has_kept { self.last } else { Stamp(0) };
-        self.row_horizons.unwrap_or(RowHorizons { history, staged: Stamp(0) })
+        self.row_horizons.unwrap_or(RowHorizons { history, ..RowHorizons::default() })
     }
 
     /// The entry that is being applied drops staged rows that their stager may count on.
@@ -220,7 +243,7 @@ impl Stamps {
 
     /// The range goes on without a history's tombstone that has this stamp. No client's point ends for that.
     pub fn erase_of_history(&mut self, stamp: Stamp) {
-        self.row_horizons = Some(self.row_horizons().and(RowHorizons { history: stamp, staged: Stamp(0) }));
+        self.row_horizons = Some(self.row_horizons().and(RowHorizons { history: stamp, ..RowHorizons::default() }));
     }
 
     /// Moves before format 6 left no mark.

@@ -30,8 +30,8 @@ pub async fn drop_bases(
 ) -> Served<(Step, VersionsLeft)> {
     keep_in_place(cx, &span, longest_purge(!is_covered)).await?;
     let start = span.start.clone();
-    let has_kept = cx.with(|replicas, _| {
-        replicas.serving(&span.start).is_none_or(|own| own.stamps().has_kept || !own.range().span.covers(&span))
+    let has_histories = cx.with(|replicas, _| {
+        replicas.serving(&span.start).is_none_or(|own| own.stamps().has_histories() || !own.range().span.covers(&span))
     });
     let unmarked = cx.with(|replicas, env| {
         let own = replicas.serving(&start).filter(|own| own.range().span.covers(&span));
@@ -41,8 +41,9 @@ pub async fn drop_bases(
     let wants_all = is_covered || unmarked.is_some();
     let (view, limits) =
         cx.env(|env| (env.store.view().clone(), (50 * env.settings.step_keys, 4 * env.settings.message_bytes)));
-    let Listed { bases, left, next } =
-        cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, has_kept, wants_all, limits))).await??;
+    let Listed { bases, left, next } = cx
+        .unless_stalled(cx.read_index(&view, move |view| list(view, span, has_histories, wants_all, limits)))
+        .await??;
     drop(view);
     let drops = bases.iter().map(|(key, base)| Rebase { cx, repair, leader, key }.drop_base(*base));
     let dropped = join_all(Vec::from_iter(drops)).await.into_iter().collect::<Served<Vec<_>>>()?;
@@ -83,7 +84,7 @@ struct Listed {
 fn list(
     view: &View,
     span: Span,
-    has_kept: bool,
+    has_histories: bool,
     wants_all: bool,
     (most_keys, most_bytes): (usize, u64),
 ) -> Result<Listed> {
@@ -98,7 +99,7 @@ fn list(
             return Ok(Listed { next: first, ..listed });
         }
         let current = if first.is_in_history() { view.item(&key)? } else { Some(record) };
-        let versions = versions(view, &key, current, has_kept)?;
+        let versions = versions(view, &key, current, has_histories)?;
         // A mirror is not told whose a base was.
         let is_wanted =
             |item: &Item| wants_all || item.has_moved_base() || item.stamped.is_some_and(|it| it.mirrored.is_some());
@@ -121,8 +122,13 @@ fn list(
 }
 
 /// The newest first. A staged row comes just before the one in its place.
-pub(super) fn versions(view: &View, key: &Key, current: Option<Record>, has_kept: bool) -> Result<Vec<(Key, Item)>> {
-    let hidden = has_kept.then(|| view.items(&key.history())).into_iter().flatten();
+pub(super) fn versions(
+    view: &View,
+    key: &Key,
+    current: Option<Record>,
+    has_histories: bool,
+) -> Result<Vec<(Key, Item)>> {
+    let hidden = has_histories.then(|| view.items(&key.history())).into_iter().flatten();
     let rows = current.map(|record| Ok((key.clone(), record))).into_iter().chain(hidden);
     let mut rows: Vec<_> = rows.map_ok(|(at, record)| (at, record.item)).try_collect()?;
     rows.sort_by_key(|(at, _)| (at.order().map(Reverse), !at.is_staged_row()));

@@ -82,11 +82,11 @@ impl Rebase<'_> {
 
     async fn versions(self) -> Served<Vec<(Key, Item)>> {
         let Self { cx, key, .. } = self;
-        let has_kept = cx.with(|replicas, env| {
-            Served::Ok(replicas.serving(key).ok_or_else(|| env.elsewhere(key))?.stamps().has_kept)
+        let has_histories = cx.with(|replicas, env| {
+            Served::Ok(replicas.serving(key).ok_or_else(|| env.elsewhere(key))?.stamps().has_histories())
         })?;
         let (view, own) = (cx.env(|env| env.store.view().clone()), key.clone());
-        let look = move |view: &View| versions(view, &own, view.item(&own)?, has_kept);
+        let look = move |view: &View| versions(view, &own, view.item(&own)?, has_histories);
         Ok(cx.unless_stalled(cx.read_index(&view, look)).await??)
     }
 

@@ -124,7 +124,7 @@ impl CatchUp {
         })?;
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
         let is_keys_only = state.range.is_stand_in(self.cx.env(|env| env.id));
-        let put_off = state.stamps.has_kept.then(Shared::default);
+        let put_off = state.stamps.has_histories().then(Shared::default);
         let copy = Copy { target, leader, source, span, is_keys_only, is_partial: Shared::default(), put_off, waiting };
         let count = match &changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,

@@ -125,9 +125,9 @@ impl ValueRepair {
 
     fn locate(&self, replicas: &Replicas, store: &Store, key: &Key, name: Version) -> Result<Option<Located>> {
         let unapplied = || locate_unapplied(store, replicas.owner(key)?.range().id, key, name);
-        let has_kept =
-            replicas.owner(key).is_none_or(|own| own.stamps().has_kept || !own.is_complete()) || key.is_in_history();
-        match intents::locate(store.view(), key, name, has_kept)?
+        let has_histories = replicas.owner(key).is_none_or(|own| own.stamps().has_histories() || !own.is_complete())
+            || key.is_in_history();
+        match intents::locate(store.view(), key, name, has_histories)?
             .or_else(|| store.locate_spare(key, name))
             .or_else(unapplied)
         {

@@ -165,9 +165,11 @@ fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf
 /// is not `known` of it is not absent. So each field comes from the rows, or is the cautious one.
 fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
     let (mut last, mut has_kept, mut greatest_order) = (known.last, known.has_kept, known.greatest_order);
+    let mut has_staged = known.has_staged();
     for row in env.store.view().items(span) {
         let (key, record) = row?;
-        (last, has_kept) = (last.max(record.item.stamp()), has_kept || key.is_in_history());
+        (last, has_kept) = (last.max(record.item.stamp()), has_kept || key.installed().is_in_history());
+        has_staged |= key.is_staged_row();
         greatest_order = greatest_order.max(record.item.versioning().order);
     }
     let (kept, last, now_unix_ms) = (last, Stamp(last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
@@ -186,7 +188,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         has_had_expiries: true,
         has_kept,
         row_horizons: (known.tracks_histories() || env.formats.active() >= oncekv_types::Format::SEVENTH)
-            .then_some(oncekv_types::RowHorizons { history: last, staged: last }),
+            .then_some(oncekv_types::RowHorizons { history: last, staged: last, has_staged }),
         greatest_order: greatest_order.filter(|order| *order >= last),
         // With any serial, a leader reads the rules before it takes a write.
         rules: match crate::env::revived_rules::must_stay_noted(known.rules, env) {

@@ -207,14 +207,14 @@ pub(super) fn mend_staged(store: &mut Store, span: &Span) -> Result<()> {
     Ok(())
 }
 
-/// Finds a key's blob for a peer. One of the two may have it under its staged key, or with `has_kept`, as another version of that key.
-pub fn locate(view: &View, key: &Key, version: Version, has_kept: bool) -> Result<Option<Located>> {
+/// Finds a key's blob for a peer. One of the two may have it under its staged key, or with `has_histories`, as another version of that key.
+pub fn locate(view: &View, key: &Key, version: Version, has_histories: bool) -> Result<Option<Located>> {
     let under = |key: &Key| Ok(view.item(key)?.and_then(|record| record.locate_version(key, version)));
     let mut found = under(key)?;
     if found.is_none() {
         found = key.staged_for().or_else(|| key.staged(0, &Span::all())).map_or(Ok(None), |other| under(&other))?;
     }
-    if found.is_none() && has_kept {
+    if found.is_none() && has_histories {
         found = history::locate(view, key.staged_for().as_ref().unwrap_or(key), version)?;
     }
     Ok(found)

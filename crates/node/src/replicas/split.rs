@@ -71,7 +71,7 @@ pub(super) fn split(
     if parent.stamps.have_begun() && has_room(&old.span.start, &at).and(has_room(&at, &old.span.end)).is_none() {
         return Ok(());
     }
-    if parent.stamps.has_kept && history::is_parted(env.store.view(), &old.span, &at)? {
+    if parent.stamps.has_histories() && history::is_parted(env.store.view(), &old.span, &at)? {
         return Ok(());
     }
     for key in at.parted_keys().filter(|key| old.span.contains(key)) {

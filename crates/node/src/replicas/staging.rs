@@ -150,8 +150,7 @@ impl Applying<'_> {
         if !is_lent || is_staged_elsewhere(self.env.store.view(), at)? {
             return Ok(self.refuse(place, Fate::Void));
         }
-        stamps.has_kept = true;
-        at.order().iter().for_each(|order| stamps.note_order(order.stamp));
+        stamps.note_staged(at.order());
         let staging = Staging { round, is_removal: row.is_none() };
         let mut item = empty_item(row.unwrap_or_default(), at.order(), staging, stamps.last);
         let old = self.env.store.view().item(at)?;

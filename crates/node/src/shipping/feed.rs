@@ -60,7 +60,7 @@ impl Feed {
         let (mut after, commit, mut rest) = (*after, *commit, std::mem::take(entries).into_iter().peekable());
         loop {
             let (mut entries, mut puts, mut bytes) = (Vec::new(), Vec::new(), 0);
-            let may_search = replica.stamps().has_kept && after.index < replica.group().applied().index;
+            let may_search = replica.stamps().has_histories() && after.index < replica.group().applied().index;
             let most_puts = if may_search { MOST_SEARCHES } else { usize::MAX };
             while let Some(mut entry) = rest.next_if(|_| bytes < message_bytes && puts.len() < most_puts) {
                 let position = Position { term: entry.term, index: after.index + 1 + entries.len() as u64 };
@@ -132,13 +132,13 @@ impl Parcel {
         let (mut wanted, mut unread, store) = (Vec::new(), Vec::new(), &mut env.store);
         let range = self.message.range;
         let applied = replicas.get(range).map_or(LogIndex(0), |replica| replica.group().applied().index);
-        let (has_kept, mut searches) = (replicas.get(range).is_some_and(|own| own.stamps().has_kept), 0);
+        let (has_histories, mut searches) = (replicas.get(range).is_some_and(|own| own.stamps().has_histories()), 0);
         for (at, key, version) in self.puts.drain(..) {
             let index = after.index + 1 + at as u64;
             // Once an entry has been applied, the index decides: memory also holds values that are dead.
             let located = if index <= applied {
-                searches += usize::from(has_kept);
-                intents::locate(store.view(), &key, version, has_kept)?
+                searches += usize::from(has_histories);
+                intents::locate(store.view(), &key, version, has_histories)?
             } else {
                 entries[at].value = store.recent(version).cloned();
                 entries[at].value.is_none().then(|| store.locate_entry(range, index, &key, version)).flatten()

@@ -33,7 +33,7 @@ impl Recounts {
         let is_due =
             |own: &&Replica| last(own).is_none_or(|&(at, then)| then != state(own) && now - at >= REST_OF_A_RANGE);
         let versioned =
-            replicas.iter().filter(|own| now >= self.not_before && own.is_complete() && own.stamps().has_kept);
+            replicas.iter().filter(|own| now >= self.not_before && own.is_complete() && own.stamps().has_histories());
         let own = versioned.filter(is_due).min_by_key(|own| last(own).map(|(at, _)| *at))?;
         self.last.insert(own.range().id, (now, state(own)));
         self.not_before = now + REST_FOR_A_KEY.mul_f64(own.count().tally().keys as f64);
@@ -117,8 +117,8 @@ async fn recount(cx: &Cx, range: RangeId) -> Served<()> {
 async fn split(cx: &Cx, range: RangeId) -> Served<bool> {
     let (view, span, count, shape) = snapshot(cx, range)?;
     let by_bytes = cx.env(|env| count.tally().keys <= env.settings.range_max_keys);
-    let has_kept = cx.with(|replicas, _| replicas.get(range).is_some_and(|own| own.stamps().has_kept));
-    let histories = has_kept.then(|| (view.clone(), span.clone()));
+    let has_histories = cx.with(|replicas, _| replicas.get(range).is_some_and(|own| own.stamps().has_histories()));
+    let histories = has_histories.then(|| (view.clone(), span.clone()));
     let middle = Middle {
         by_bytes,
         total: if by_bytes { count.stored_bytes } else { count.keys },

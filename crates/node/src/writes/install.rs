@@ -88,7 +88,7 @@ impl Installs {
     pub async fn drop_outside_copies(&self, cx: &Cx, part: Span) -> Served<Key> {
         let start = part.start.clone();
         let rules = cx.with(|replicas, env| match replicas.serving(&start) {
-            Some(own) if !own.stamps().has_kept || !own.stamps().tracks_histories() => Ok(None),
+            Some(own) if !own.stamps().has_staged() => Ok(None),
             Some(own) if own.knows_rules(env) => Ok(Some((env.rules.latest().clone(), own.stamps().last))),
             _ => Err(env.elsewhere(&start)),
         })?;

@@ -209,3 +209,21 @@ fn the_longest_history_is_installed_on_a_small_disk_and_removed_again() {
         }
     });
 }
+
+#[test]
+fn a_copy_s_versions_can_be_listed_since_a_point_until_it_has_a_kept_one() {
+    tell_of_a_copy(Shape::default(), |cluster| {
+        let list_changes = |cluster: &mut Cluster| {
+            let (scan, since) = (oncekv_types::Scan::of_versions(copy_span()), Some(cluster.ticket(&copy_span())));
+            let page = oncekv_types::PageSize { entries: 10, values: false, room_bytes: 0 };
+            cluster.call(0, Request::ScanChanges { scan, since, page }).map(drop)
+        };
+        stage_value(cluster, 1, "a", 2);
+        install(cluster, 1);
+        assert_eq!(list_changes(cluster), Ok(()));
+        let order = Some(Order { stamp: Stamp(1), is_marker: false });
+        stage(cluster, 2, &(key(&copied("a")), order), Some(&made_up(1, "kept", order)));
+        install(cluster, 2);
+        assert_eq!(list_changes(cluster), Err(Error::PointGone));
+    });
+}
