@@ -84,7 +84,7 @@ impl Sightings {
                 _ = first.insert(Sighting { item: item.clone(), other_stamp: None, is_get, sent, answered })
             }
             // A copy may install a version again.
-            Entry::Occupied(_) if key.name().starts_with(crate::copier::PREFIX) || crate::front::is_mirrored(key) => {}
+            Entry::Occupied(_) if key.name().starts_with(crate::copier::PREFIX) || crate::front::is_copied(key) => {}
             Entry::Occupied(mut sighting) => {
                 let [mut first, mut now] =
                     [&sighting.get().item, item].map(|item| (item.stamped.unwrap_or_default(), item.modified_unix_ms));

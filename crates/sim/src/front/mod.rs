@@ -53,9 +53,9 @@ pub(crate) fn is_batched(key: &Key) -> bool {
         .is_some_and(|rest| ["copies/", "renamed/", "locked/"].iter().any(|it| rest.starts_with(it)))
 }
 
-/// Whether it goes from one site to the other.
-pub(crate) fn is_mirrored(key: &Key) -> bool {
-    key.name().starts_with(&sites::prefix())
+/// Whether a mirror or a restore may install it.
+pub(crate) fn is_copied(key: &Key) -> bool {
+    [sites::prefix(), sites::standby_folder()].iter().any(|prefix| key.name().starts_with(prefix))
 }
 
 impl Cluster {

@@ -18,7 +18,7 @@ mod operator;
 mod pair;
 mod standby;
 
-pub(super) use folders::prefix;
+pub(super) use {folders::prefix, standby::folder as standby_folder};
 
 use super::large::COLLECTED_WITHIN;
 use crate::{Cluster, Nemesis, Shape, secs};

@@ -26,7 +26,7 @@ struct Standby {
     possible: RefCell<BTreeSet<Option<usize>>>,
 }
 
-fn folder() -> String {
+pub fn folder() -> String {
     format!("{PREFIX}standby")
 }
 
