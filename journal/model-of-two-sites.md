@@ -17,4 +17,5 @@ A seed of 90 steps takes about a minute, mostly in waits.
 | After an interruption, each key may have any source's history that it was offered since the last success | Keys are installed one by one. A promotion must still give one whole state |
 | The times at which versions were replaced, but at a mirror's target or an orderly standby | A plain restore sets them anew |
 | Among other keys, a restored rule of expiry may cover a value that a client has dated | It goes by dates there |
+| Among other keys, a value replaces a suspended bucket's null marker, or with `--overwrite` its null version | So does a client's put (seed 112) |
 | In two thirds of the seeds, a command may fail | Their operators draw any flags. It must still have lost nothing |

@@ -1,6 +1,7 @@
 //! Restores from the shelf, with any flags, and judges that by docs/backup.md.
 
 use crate::{
+    bucket::VERSIONING,
     clients::{GIVEN_DATE, KEYS},
     contents::{Contents, Version},
     copy::{Offers, keys_of},
@@ -191,7 +192,12 @@ impl Restore<'_> {
             assert!(kept.all(|it| old.any(|old| old.etag == it.etag)), "two histories of {key:?} are merged");
             for it in before.history(key).iter().filter(|it| !after.has(key, it)) {
                 let is_dropped = it.is_current() && !(before.keeps_versions(key) && after.keeps_versions(key));
-                assert!(is_dropped, "{} of {key:?} is destroyed", it.name);
+                let is_replaced = it.id.starts_with("null") && after.of_bucket(key, VERSIONING) == Some("Suspended");
+                assert!(
+                    is_dropped || (is_replaced && (it.is_marker || self.has("--overwrite"))),
+                    "{} of {key:?} is destroyed",
+                    it.name
+                );
             }
         }
         for (key, it) in after.versions().filter(|(key, it)| before.history(key).contains(it)) {
