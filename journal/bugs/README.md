@@ -48,6 +48,7 @@
 - [A mirror could skip a version that came back after a delete, and cut too many parts](mirror-skips-a-version-that-comes-back.md)
 - [A failure in the middle of a part's split made false conflicts](mirror-split-half-noted.md)
 - [A mirror stopped destroying versions](mirror-stops-destroying-versions.md)
+- [A mirror stopped for good when the one node that it was told of died](mirror-stops-with-its-endpoint.md)
 - [A mirror took over a rule that was set at its target](mirror-takes-over-the-targets-own-rule.md)
 - [A mirror's write could stop a range, or every tenant's saves](mirror-write-past-a-values-limits.md)
 - [A mirrored delete erased a null version that the source kept](mirrored-delete-erases-a-kept-null-version.md)

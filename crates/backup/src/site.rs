@@ -6,7 +6,10 @@ use oncekv_api::ErrorBody;
 use oncekv_client::{Client, Error};
 use oncekv_command::connect::Cluster;
 use oncekv_copy::{Lost, Request, Response, Site, Transport};
-use std::time::Duration;
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 use tokio::time::Instant;
 
 #[derive(Clone)]
@@ -14,12 +17,29 @@ pub struct Http {
     client: Client,
     bulk: Client,
     began: Instant,
+    /// The prefix, until its routes are being loaded.
+    unrouted: Arc<Mutex<Option<String>>>,
 }
 
 /// Errors have its `name`, such as "the target".
 pub fn site(cluster: &Cluster, prefix: &str, name: &'static str) -> Result<Site<Http>> {
     let (client, bulk) = (cluster.client.clone(), cluster.builder()?.bulk().build()?);
-    Ok(Site::new(Http { client, bulk, began: Instant::now() }, prefix, name))
+    let unrouted = Arc::new(Mutex::new(Some(prefix.into())));
+    Ok(Site::new(Http { client, bulk, began: Instant::now(), unrouted }, prefix, name))
+}
+
+impl Http {
+    /// Routes name the cluster's other nodes, through which the copy goes on if its endpoint dies.
+    fn load_routes(&self) {
+        let Some(prefix) = self.unrouted.lock().expect("nothing panics under this lock").take() else { return };
+        let http = self.clone();
+        tokio::spawn(async move {
+            let loaded = tokio::try_join!(http.client.load_routes(&prefix), http.bulk.load_routes(&prefix));
+            if loaded.is_err_and(|error| !matches!(error, Error::Refused { .. })) {
+                *http.unrouted.lock().expect("nothing panics under this lock") = Some(prefix);
+            }
+        });
+    }
 }
 
 impl Transport for Http {
@@ -27,7 +47,10 @@ impl Transport for Http {
         let Request { method, path, near, is_bulk, is_repeatable, body, rest } = request;
         let client = if is_bulk { &self.bulk } else { &self.client };
         let (status, error, message) = match client.exchange((method, path), near, is_repeatable, (body, rest)).await {
-            Ok(body) => return Ok(Response { status: 200, body }),
+            Ok(body) => {
+                self.load_routes();
+                return Ok(Response { status: 200, body });
+            }
             Err(Error::Refused { status, code, message }) => (status, code, message),
             Err(error @ Error::ConditionFailed { .. }) => (412, "condition_failed".into(), error.to_string()),
             Err(error @ (Error::Unavailable(_) | Error::Invalid(_))) => return Err(Lost::NotSent(error.to_string())),

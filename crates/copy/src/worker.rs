@@ -105,6 +105,13 @@ impl<T: Transport> Worker<T> {
             Err(error) => return self.pass(shared, plan, (part, version), Err(&error), None).await,
         };
         let pass = async {
+            // Its rows could replace staged ones that are last copies by now. A round's cut will tell.
+            if part.seen.as_ref().is_none_or(|seen| !seen.precedes(&cut.ranges))
+                && plan.source_seen.as_ref().is_some_and(|seen| seen.may_miss_recovery_of(&cut.ranges))
+            {
+                let error = shared.source.passing("it may have been through `recover`");
+                return self.pass(shared, plan, (part, version), Err(&error), None).await;
+            }
             part.first_round = shared.target.notes().await?.plan().ok_or(Error::Overtaken)?.round + 1;
             let version = self.save(&part, version).await?;
             self.pass(shared, plan, (part, Some(version)), Ok(&cut), None).await

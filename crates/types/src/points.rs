@@ -229,6 +229,12 @@ impl Point {
         (self.eras == digest_of_eras(ranges) || has_only_merged) && self.is_in_history_of(ranges)
     }
 
+    /// Whether any of these ranges may have been through a forced recovery that it hasn't seen. They may be only some of its span's.
+    pub fn may_miss_recovery_of(&self, ranges: &[RangeStamps]) -> bool {
+        let both = self.recoveries.as_deref().zip(recoveries(ranges));
+        both.is_none_or(|(&(era, fence), now)| now.0 > era || now.1 > fence)
+    }
+
     /// Whether they know of every delete since. They may be only some of its span's.
     pub fn has_tombstones_in(&self, ranges: &[RangeStamps]) -> bool {
         ranges.iter().all(|range| {

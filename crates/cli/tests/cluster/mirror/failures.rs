@@ -14,6 +14,15 @@ fn a_mirror_that_starts_while_its_source_is_down_waits_for_it() {
     until("the key arrives", || values(&target, ["a"]) == ["first"]);
 }
 
+#[test]
+fn a_mirror_outlives_the_one_node_that_it_was_told_of_at_each_site() {
+    let [source, target] = [(); 2].map(|()| Cluster::start(""));
+    let _running = follow(&source, &target);
+    [&source, &target].iter().for_each(|site| site.kill(1));
+    until("it is saved", || source.node(2).send("PUT", &kv("a"), &[], b"later").status < 300);
+    until("it arrives", || target.node(2).get(&kv("a")).text() == "later");
+}
+
 /// A worker sends a new key to the target and freezes. That request arrives only after `meanwhile`.
 fn late_write_is_refused(meanwhile: impl Fn(&Cluster, &Cluster)) {
     let (source, (relay, target)) = (Cluster::start("--nodes 1"), Relay::with_cluster());
