@@ -87,6 +87,7 @@
 - [A backup had the rules of another time than its keys](backup-has-rules-of-another-time.md)
 - [A slow backup failed ten times for lack of space, and blamed something else](backup-hides-lack-of-space.md)
 - [A backup failed at a broken large value, and didn't name it](backup-names-no-broken-value.md)
+- [After a restore, each backup of changes listed all keys](backup-of-a-restored-cluster-lists-all-keys.md)
 - [A backup in parts took a deleted backup's parts for its own](backup-takes-stale-parts.md)
 - [A backup to a pipe fails beside a purge](backup-to-a-pipe-beside-purge.md)
 - [Backups and restores never finished on slow links](backups-on-slow-links.md)
@@ -300,6 +301,7 @@
 - [The simulator demanded health of disks that were full of versions](check-asked-health-of-disks-full-of-versions.md)
 - [A rule expired values from before it](clocks-decided-what-came-before-a-rule.md)
 - [A condition beside a `version` saw no later save](condition-beside-a-version.md)
+- [Just after `mirror --once`, a node listed a copied bucket without its versions](copied-bucket-is-listed-without-versions.md)
 - [In a restore or a mirror, a rule still expired values from before it](copied-rule-expires-earlier-values.md)
 - [A rule was copied without the versioning or the exemption that shielded some keys](copied-rule-without-its-shield.md)
 - [A rule could be dated before values that nodes had only copied](copied-values-do-not-date-a-rule.md)
@@ -705,6 +707,7 @@
 - [A folder that was copied under a running node panicked at every start](folder-copied-while-running.md)
 - [Under overload, answers came at the last moment](forwarded-puts-queue-on-slow-link.md)
 - [A write that waited in a frozen node applied late, if the others worked on at an earlier time](frozen-ahead-of-the-others.md)
+- [One staged row could stop the restores of other prefixes for good](greatest-order-stops-other-prefixes-copies.md)
 - [One header ended every node](huge-time-ends-nodes.md)
 - [An idle cluster refused reads for lack of memory](idle-cluster-refuses-a-read.md)
 - [A node that wrote no log never noticed that its disk had stalled](idle-node-misses-its-stall.md)

@@ -3,7 +3,7 @@
 
 use crate::catalog::{self, BucketRecord, Catalog, MAX_BUCKETS, MAX_BYTES_WITH_RULES};
 use futures_util::future::BoxFuture;
-use oncekv_access::{AccessError, Exported, Grant, Records, Role};
+use oncekv_access::{AccessError, Exported, Grant, REFRESH_INTERVAL, Records, Role};
 use oncekv_service::Service;
 use serde::de::{self, Deserializer as _, MapAccess};
 use serde_json::{
@@ -54,7 +54,12 @@ impl Exported for Catalog {
             more.retain(|name, _| belongs_to(name, caller, prefix) && !present.contains_key(name));
             add_parsed(present, more)
         };
-        Box::pin(async move { self.through(through).edit(None, replace).await })
+        Box::pin(async move {
+            self.through(through).edit(None, replace).await?;
+            // A node with the old record would hide a bucket's versions.
+            let _or_each_has_refreshed = tokio::time::timeout(REFRESH_INTERVAL * 3 / 2, self.registry.settle()).await;
+            Ok(())
+        })
     }
 
     fn export_for<'a>(

@@ -1,0 +1,11 @@
+# Just after `mirror --once`, a node listed a copied bucket without its versions
+
+**Found by** the simulator's two sites, seed 1452.
+
+**How it showed.** The target had all rows, but one node's S3 listing gave only current objects, with `null` ids.
+
+**Cause.** A node looks at a bucket's rules only if its own copy of the bucket's record says that there are any. The mirror replaced the records, and went on before the nodes had read them.
+
+**Fix.** Replacing them waits for all nodes, for as long as a change of rules does.
+
+**Test.** `sixteen_seeds_of_two_sites_pass_and_end_in_every_way`, seen to fail.
