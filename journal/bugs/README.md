@@ -318,6 +318,7 @@
 - [A start with fast clocks kept all later versions until that date](fast-clocks-at-a-start-keep-later-versions.md)
 - [A full node gave up values that moves had made kept versions, and `recover` lost them unnamed](full-node-trades-kept-versions-for-copies.md)
 - [Beside a fuller node, deletes under a history rule get 507 at once](fuller-node-refuses-markers.md)
+- [After a switch there and back, an inherited rule is the prefix's own (open)](inherited-rule-becomes-a-prefix-s-own.md)
 - [Keys expired by a rule that had been replaced](keys-expire-by-a-replaced-rule.md)
 - [A large null version lost its id at a mirror's target](large-null-version-loses-its-id.md)
 - [A write that committed late shortened the life of the version that it replaced](late-commit-shortens-a-versions-life.md)

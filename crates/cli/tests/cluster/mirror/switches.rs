@@ -181,6 +181,22 @@ fn the_old_site_keeps_a_version_destroyed_that_the_new_one_has_replaced() {
     assert!(!history(&east.node(1), "").contains(&"a=1".into()), "the version has returned unasked");
 }
 
+/// An open bug: see `journal/bugs/inherited-rule-becomes-a-prefix-s-own.md`.
+#[test]
+#[should_panic(expected = "the prefix has a rule of its own")]
+fn a_switch_there_and_back_leaves_an_inherited_rule_inherited() {
+    let [east, west] = sites();
+    east.run("rule set --all --history").text();
+    put(&east, "docs/a", "1");
+    let before = rules(&east);
+    for (from, to) in [(&east, &west), (&west, &east)] {
+        for option in ["--once", "--switch"] {
+            from.run(&format!("mirror docs/ --to {} {option}", to.endpoint())).text();
+        }
+    }
+    assert_eq!(rules(&east), before, "the prefix has a rule of its own");
+}
+
 #[test]
 fn the_sites_switch_back_after_the_first_was_rebuilt() {
     let [east, west, rebuilt] = sites();
