@@ -39,6 +39,11 @@ The harness also got four times the ports, as tests of several sites could each 
 **`plant` draws only from bugs that few seeds catch.** Any change to the node draws all seeds anew. `no-fence` and `round-forgets-an-edit` had once been caught by seeds 2 and 4, and now passed the first 48.
 The sample follows the count of commits to the code, not the date, so a commit that has passed passes again.
 
+## The upgrade with everything in use
+
+It is now `sites`, in `crates/cli/tests/releases`. From the release build of `8f77300e`, both of its forms passed seeds 1 to 10 in a row on `d0c66f22`, and seeds 11 to 20 on `dd9b4aec`.
+It caught a planted mistake, an `--overwrite` that names no kept versions.
+
 ## Not done
 
 `default-members` would spare a release build the simulator, and CI nothing.

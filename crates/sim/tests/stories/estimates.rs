@@ -1,6 +1,6 @@
 //! The time that the status gives for a catch-up or a repair is true to a factor of two.
 
-use crate::{fill, tell};
+use crate::{SEEDS, fill, tell, tell_on};
 use oncekv_service::Health;
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use std::{cell::RefCell, ops::Range, time::Duration};
@@ -55,9 +55,15 @@ fn watch(cluster: &mut Cluster) -> Looks {
     }
 }
 
-fn watch_runs(shape: Shape, written_keys: Range<usize>, gap: Range<Duration>, fault: fn(&mut Cluster)) -> Vec<Looks> {
+fn watch_runs(
+    seeds: u64,
+    shape: Shape,
+    written_keys: Range<usize>,
+    gap: Range<Duration>,
+    fault: fn(&mut Cluster),
+) -> Vec<Looks> {
     let runs = RefCell::new(Vec::new());
-    tell(shape, |cluster| {
+    tell_on(seeds, shape, |cluster| {
         fill_and_overwrite(cluster, written_keys.clone(), gap.clone());
         fault(cluster);
         runs.borrow_mut().push(watch(cluster));
@@ -65,25 +71,25 @@ fn watch_runs(shape: Shape, written_keys: Range<usize>, gap: Range<Duration>, fa
     runs.take()
 }
 
-/// With so few ranges, one that splits or waits for a stalled disk upsets some looks. So nine in ten must hold.
-fn assert_true_enough(runs: &[Looks]) {
+/// With so few ranges, one that splits or waits for a stalled disk upsets some looks.
+fn assert_few_are_wrong(runs: &[Looks], most_percent: usize) {
     let looks = runs.concat();
     let pairs = Vec::from_iter(looks.iter().filter_map(|&(left, given)| Some((left, given?))));
     assert!(2 * pairs.len() > looks.len(), "most looks have no estimate: {looks:?}");
     // A range is reported to be whole a few seconds after its last byte.
     let wrong = Vec::from_iter(pairs.iter().filter(|&&(left, given)| given > 2 * left + 4 || left > 2 * given + 4));
     println!("{} of {} estimates are wrong", wrong.len(), pairs.len());
-    assert!(10 * wrong.len() <= pairs.len(), "the true and the given seconds differ: {wrong:?}");
+    assert!(100 * wrong.len() <= most_percent * pairs.len(), "the true and the given seconds differ: {wrong:?}");
 }
 
 fn most_seconds(runs: &[Looks]) -> usize {
     runs.iter().map(Vec::len).max().unwrap()
 }
 
-/// Returns the most seconds that it took to be healthy.
+/// Nine in ten must hold. Returns the most seconds that it took to be healthy.
 fn check_estimates(shape: Shape, written_keys: Range<usize>, gap: Range<Duration>, fault: fn(&mut Cluster)) -> usize {
-    let runs = watch_runs(shape, written_keys, gap, fault);
-    assert_true_enough(&runs);
+    let runs = watch_runs(SEEDS, shape, written_keys, gap, fault);
+    assert_few_are_wrong(&runs, 10);
     most_seconds(&runs)
 }
 
@@ -156,13 +162,21 @@ fn a_catch_up_of_ranges_that_keep_splitting_is_estimated_to_a_factor_of_two() {
     assert_in_time(check_estimates(with_many_ranges(3, 16 << 10), NEW_KEYS, BUSY, return_after_a_minute));
 }
 
-/// A known issue. The refill's estimates must hold all the same. The catch-up's are a second one: about one in eight is
-/// wrong, so four seeds may pass or fail by luck.
+/// A known issue: nine in ten should hold, and about seven in eight do. That is too close for an expected failure, so
+/// this only keeps them from getting worse.
+#[test]
+fn four_in_five_estimates_of_a_catch_up_hold_though_new_keys_take_all_of_the_disks() {
+    assert_few_are_wrong(
+        &watch_runs(16, with_many_ranges(3, 16 << 10), NEW_KEYS, SATURATED, return_after_a_minute),
+        20,
+    );
+}
+
+/// A known issue. The refill's estimates must hold all the same.
 #[test]
 #[should_panic(expected = "it takes too long")]
 fn a_refill_and_a_catch_up_of_new_keys_end_in_time_though_saves_take_all_of_the_disks() {
     let refill_s = check_estimates(with_many_ranges(3, 16 << 10), 0..KEYS, SATURATED, return_empty);
-    let catch_ups = watch_runs(with_many_ranges(3, 16 << 10), NEW_KEYS, SATURATED, return_after_a_minute);
+    let catch_ups = watch_runs(SEEDS, with_many_ranges(3, 16 << 10), NEW_KEYS, SATURATED, return_after_a_minute);
     assert_in_time(refill_s.max(most_seconds(&catch_ups)));
-    assert_true_enough(&catch_ups);
 }

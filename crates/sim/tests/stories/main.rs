@@ -59,9 +59,15 @@ use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{Key, Outcome, Route, Space, Version};
 use std::{ops::Range, time::Duration};
 
+const SEEDS: u64 = 4;
+
 /// Tells the story on a healthy cluster. Set `STORY_SEEDS` to tell it more often.
 fn tell(shape: Shape, story: impl Fn(&mut Cluster)) {
-    for seed in 0..std::env::var("STORY_SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
+    tell_on(SEEDS, shape, story);
+}
+
+fn tell_on(seeds: u64, shape: Shape, story: impl Fn(&mut Cluster)) {
+    for seed in 0..std::env::var("STORY_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap()) {
         let _log =
             tracing::subscriber::set_default(oncekv_sim::logger(tracing::Level::INFO).with_test_writer().finish());
         println!("seed {seed}");
