@@ -50,7 +50,7 @@ alone keeps a round from being sealed, it doubles, up to 320 s. Otherwise a stea
 
 ## Wrong guesses
 
-- **That a value from a mirror is no last copy if the source has a later one.** It may have come from another source. A tester lost a day's work so, with a source that had been rebuilt from a backup.
+- **That a value from a mirror is no last copy if the source has a later one.** It may have come from another source. A test lost a day's work so, with a source that had been rebuilt from a backup.
   Now only a target that 0.6.0's mirror has just left gets that excuse.
 - **That any change since the last equal state is a divergence.** Two sites that expire the same key both change, so the documented switch failed wherever values expire. The old source now follows if the list of
   what only it has is empty.
@@ -69,3 +69,16 @@ One node for each site, in memory, on two cores each of a busy machine. The sour
 | All mirrored, at half of the top rate | 2,290 | 0.3 to 0.6 s |
 
 So a source whose cores are saturated loses 13%, where the aim was under 10%. The mirror's own process took 0.09 of a core. Nothing has been tuned, and no larger or distant site has been measured.
+
+## What the tests still lack
+
+A second reading of the replaced tests found these gaps.
+
+| Where | Gap |
+|---|---|
+| No test | A sibling backup is refused after a failed restore among other keys. A client makes the bucket during a restore. A restored value past its expiry expires again. A large value's backup while a version is destroyed. `--promote` refuses over 30 s of staged rows. A part holds its own pass after `recover` at the source |
+| `cli/tests/sites/restore.rs` | `check_complete` skips all checks of a key that has only kept versions, where it should skip only that of its value. No check says that a site's own rule stays |
+| `sim/src/record.rs` | It accepts `IsCopy` for any key |
+| `sim/src/stamps.rs` | It skips a copied version's date too, where only its stamp may change |
+| `sim/src/front/sites/operator.rs` | Outside drills, any divergence passes. CI's seeds need not reach a rejoin, a `recover` or a standby, and no mistake has been planted for those |
+| `oncekv-faults` | No scenario has a standby |

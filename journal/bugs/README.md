@@ -32,6 +32,7 @@
 - [A mirror's target kept the versions that its source had destroyed](mirror-keeps-destroyed-versions.md)
 - [A healthy mirror had 20 of 100 kept versions](mirror-lacks-kept-versions.md)
 - [A mirror's lag promised writes that the target lacked](mirror-lag-too-small.md)
+- [After `recover` at a mirror's target, a large value stays broken (open)](mirror-leaves-a-large-value-broken.md)
 - [A mirror marked one date in a thousand as shared](mirror-marks-a-date-as-shared.md)
 - [A mirror destroyed versions that the target's own rule kept](mirror-misses-the-targets-own-rule.md)
 - [A standby kept a copy with no id once a mirror had replaced it](mirror-names-a-restored-copy.md)
@@ -88,6 +89,7 @@
 - [A slow backup failed ten times for lack of space, and blamed something else](backup-hides-lack-of-space.md)
 - [A backup failed at a broken large value, and didn't name it](backup-names-no-broken-value.md)
 - [After a restore, each backup of changes listed all keys](backup-of-a-restored-cluster-lists-all-keys.md)
+- [A backup of a standby may have half of a restore (open)](backup-of-a-standby-may-be-torn.md)
 - [A backup in parts took a deleted backup's parts for its own](backup-takes-stale-parts.md)
 - [A backup to a pipe fails beside a purge](backup-to-a-pipe-beside-purge.md)
 - [Backups and restores never finished on slow links](backups-on-slow-links.md)
