@@ -22,6 +22,8 @@ These were measured beside other work, at a load of 60 to 115 on 32 cores, so CP
 | Real S3 clients | 276 s. They now run in two halves, with and without TLS |
 | The cases and their controls, side by side | 78 s |
 
+On `3796f505`, with little else running, a fresh clone took 734 s: 179 to build, 402 for the Rust tests, and 144 for the rest. Debian's packages and the crates' sources were already on the machine.
+
 ## Decisions
 
 **Only the last release is built.** It alone upgrades node by node, so the others need only their stored folders. It also replaces the made-up next release, as the two now differ in their formats.
