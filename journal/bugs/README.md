@@ -466,7 +466,7 @@
 - [The repeat of a batch with a large put got 507](repeated-batch-needs-room.md)
 - [The resend of an applied put got 507](resend-on-a-full-cluster.md)
 - [pyarrow's put applied twice if its `100 Continue` was lost](resent-put-that-heard-nothing.md)
-- [A nearly full node that restarts is sent more than it can hold](restarted-node-s-room-is-spent-twice.md)
+- [A nearly full node that restarts is sent more than it can hold (open)](restarted-node-s-room-is-spent-twice.md)
 - [Retried batches of deletes took a node past its memory](retried-batch-fills-memory.md)
 - [Retries of s5cmd and rclone apply twice](retries-without-an-id.md)
 - [The retry of a refused S3 call could be refused in another way](retry-gets-another-refusal.md)

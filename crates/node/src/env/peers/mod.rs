@@ -103,8 +103,6 @@ pub struct Peers {
     /// Likewise: see [`oncekv_service::Update`].
     slow: Vec<NodeId>,
     outpaced: Vec<NodeId>,
-    /// The voters that lag in a range which this node leads.
-    lagging: BTreeSet<NodeId>,
     /// The silent peers whose whole zone is.
     in_lost_zone: Vec<NodeId>,
     unsaved: BTreeSet<NodeId>,
@@ -179,7 +177,6 @@ impl Peers {
             excused: BTreeMap::new(),
             slow: Vec::new(),
             outpaced: Vec::new(),
-            lagging: BTreeSet::new(),
             in_lost_zone: Vec::new(),
             unsaved: BTreeSet::new(),
             news: Vec::new(),
@@ -271,10 +268,6 @@ impl Peers {
     pub fn set_slow(&mut self, slow: Vec<NodeId>, outpaced: Vec<NodeId>) {
         self.slow = slow;
         self.outpaced = outpaced;
-    }
-
-    pub fn set_lagging(&mut self, nodes: BTreeSet<NodeId>) {
-        self.lagging = nodes;
     }
 
     pub fn slow(&self) -> &[NodeId] {
@@ -614,10 +607,7 @@ impl Peers {
             return;
         };
         let old = std::mem::replace(&mut peer.vitals, vitals);
-        match self.lagging.contains(&from) {
-            true => peer.unreported.on_lagging_report(),
-            false => peer.unreported.on_report(self.room_level),
-        }
+        peer.unreported.on_report(self.room_level);
         (peer.answered, peer.last_pong, peer.least_serial) = (id.serial, id.serial, id.serial + 1);
         if !vitals.stalled {
             (peer.able_at, peer.has_been_able) = (id.serial as i64, true);

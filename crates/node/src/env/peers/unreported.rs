@@ -26,11 +26,6 @@ impl Unreported {
         *self = Self { row_bytes: 0, periods: [level.map(|level| Period { level, sent_bytes: 0 }), self.periods[0]] };
     }
 
-    /// It shows nothing of the entries that the node has yet to take, so those go on counting. Some then count twice.
-    pub fn on_lagging_report(&mut self) {
-        self.row_bytes = 0;
-    }
-
     /// How much more room this node had at that report.
     pub fn lost_since_report(&self, level: i64) -> i64 {
         self.periods[0].map_or(0, |period| period.level - level)
