@@ -282,9 +282,7 @@ impl Core {
             env.set_now(now);
             env.waiters.on_time(now.moment);
             receive::lapse_holds(replicas, env)?;
-            let lacks_commits =
-                |replicas: &Replicas| self.services.inbox.with(|inbox| inbox.has_commits_beyond(replicas));
-            self.stalls.with(|stalls| stalls.hand_over_if_stalled(replicas, env, lacks_commits));
+            self.stalls.with(|stalls| stalls.hand_over_if_stalled(replicas, env));
             self.move_entries(replicas, env)?;
             Result::Ok((env.id, env.take_calls_to_self()))
         })?;

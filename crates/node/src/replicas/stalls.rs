@@ -43,18 +43,13 @@ impl Stalls {
         Some(stalls_at).filter(|&at| env.now.moment < at && at - env.now.moment < TICK)
     }
 
-    /// Call it in each turn. `lacks_commits` says whether committed entries wait for this disk outside the replicas' logs.
-    pub fn hand_over_if_stalled(
-        &mut self,
-        replicas: &mut Replicas,
-        env: &mut Env,
-        lacks_commits: impl Fn(&Replicas) -> bool,
-    ) {
+    /// Call it in each turn.
+    pub fn hand_over_if_stalled(&mut self, replicas: &mut Replicas, env: &mut Env) {
         let now = env.now.moment;
         let Some(since) = env.store.waiting_since().filter(|&since| now - since >= self.patience()) else { return };
         let is_due = match self.proven.filter(|&(batch, _)| batch == since) {
             Some((_, handed_over_at)) => now - handed_over_at >= TRY_AGAIN_AFTER,
-            None => replicas.iter().any(|it| it.group().is_outrun()) || lacks_commits(replicas),
+            None => replicas.iter().any(|it| it.group().is_outrun()),
         };
         if is_due {
             env.peers.note_backlogged(env.id);
