@@ -628,6 +628,7 @@
 - [A repair paused whenever placement moved](repair-waits-anew.md)
 - [Requests for a range with no leader kept a node from finding the next range](route-inquiry-starves.md)
 - [The client followed routes into another cluster](routes-into-another-cluster.md)
+- [On saturated disks, saves can wait for seconds, and fail (open)](saturated-cluster-fails-saves.md)
 - [A range stayed short of a member among drained nodes](short-range-among-drained-nodes.md)
 - [A range that split during two starts on bare mount points never served again](split-names-empty-folders.md)
 - [Reads led to a split that could not commit, and a restart then stopped them](split-waits-in-the-log.md)
@@ -743,7 +744,7 @@
 - [A slow name server kept a node out](slow-name-server.md)
 - [A write that waited in a frozen node applied late, if another started with a slow clock](slow-start-revives-a-frozen-write.md)
 - [A leader whose disk stalled during a move held saves for 2 s](stall-during-a-move-holds-saves.md)
-- [A leader whose disk stalled kept its ranges until the stall ended](stall-goes-unproven.md)
+- [A leader whose disk stalled kept its ranges until the stall ended (open)](stall-goes-unproven.md)
 - [A disk that stalled still held some saves for the whole stall](stall-holds-saves-for-a-second.md)
 - [A node of another cluster had a single node written off](stranger-writes-off-single-node.md)
 - [A short overload became an outage that did not end](surge-never-ends.md)

@@ -8,5 +8,5 @@
 
 **Test.** `a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold`, which is expected to fail. It holds the node's entries back, to widen that time.
 
-**That was then tried, and undone.** A report from a voter that lagged in any range no longer reset what its leader had sent since, and the test passed. But `documents` on the reference disks then had 93 to 324 failed
-operations in each of three runs, and a put p99 of 2.1 to 3.4 s against 0.3. We take it that on saturated disks some range always lags, so the count never ends. A fix must count only the entries that the voter still lacks.
+**That was then tried, and undone.** A report from a voter that lagged in any range no longer reset what its leader had sent since, and the test passed. But it was one of two suspects when [saves failed on saturated disks](saturated-cluster-fails-saves.md), and was not cleared.
+Some range may always lag there, so that the count never ends. A fix should count only the entries that the voter still lacks.
