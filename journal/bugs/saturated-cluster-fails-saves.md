@@ -7,11 +7,11 @@
 | Build | Machine | Runs with failed saves |
 |---|---|---|
 | 0.6.0 | Quiet | 0 of 3 |
-| 0.6.0 | Beside compilers and tests | At least 1 of 2 |
+| 0.6.0 | Beside compilers and tests | 2 of 3 |
 | Just before the count of [a lagging voter's room](restarted-node-s-room-is-spent-twice.md) | Quiet | 0 of 3 |
 | With that count | Quiet | 1 of 3 |
 | With that, and [the inbox as proof of a stall](stall-goes-unproven.md) | Quiet | 3 of 3 |
-| With neither | Beside compilers and tests | 4 of 6 |
+| With neither | Beside compilers and tests | 5 of 7 |
 
 **Cause.** Not traced. We guess that a hand-over after a stall sets it off, and that the cluster then stays so. Both changes are undone.
 
