@@ -58,7 +58,7 @@ impl Coverage {
         self.hit(match job {
             Job::Write(runs) if runs.iter().all(is_priming) => "disk: zeros ahead of the log",
             Job::Write(_) | Job::HashAndWrite(_) => "disk: write",
-            Job::Read(_) | Job::Warm(_) | Job::Work(_) => "disk: read",
+            Job::Read(_) | Job::Warm(_) | Job::Work(_) | Job::OnDrive(..) => "disk: read",
             Job::Create { file: FileId::Segment(id), .. } if id.kind == SegmentKind::Sorted => "disk: new sorted file",
             Job::Create { .. } => "disk: new log file",
             Job::Punch(_) => "disk: punch",

@@ -3,8 +3,10 @@
 //! Slow work is asked for as a [`Job`], and its [`Done`] comes back later. Jobs may run side by side and finish in
 //! any order. Only lookups in the index are made in line.
 
+use crate::drive::FILES_ON_A_DRIVE;
 pub use crate::{
     changes::Changes,
+    drive::{Absence, Drive, DriveJob, DriveNumber, Label, Mount, MountId, Owner, Purpose},
     format::{Scope, stamp_of},
     work::{Output, Work},
 };
@@ -105,6 +107,8 @@ pub enum Job {
     Warm(Vec<Bytes>),
     /// Work that reads the index, and so may wait for the disk.
     Work(Work),
+    /// No other job touches a drive, or names a cold file.
+    OnDrive(MountId, DriveJob),
 }
 
 #[derive(Clone, Debug)]
@@ -140,6 +144,8 @@ pub enum Done {
     Scrubbed {
         table: u64,
     },
+    /// A drive's files.
+    Listed(Vec<FileInfo>),
     /// It is shorter than its last [`Job::Create`] made it.
     JournalCutShort,
     Failed(DiskError),
@@ -167,6 +173,9 @@ pub enum DiskError {
         "a peer has heard this node further on, so its machine has gone back to a snapshot, or a copy of its folder has run"
     )]
     WentBack,
+    /// The drive's mount has ended, or it has too many reads waiting. That says nothing of its data.
+    #[error("the drive is away: {0}")]
+    Away(String),
     /// A failed write or sync, or a failure that says nothing of the data, such as too many open files. Names the
     /// file and the cause.
     #[error("{0}")]
@@ -292,7 +301,7 @@ pub trait Disk: Send + Sync {
         work.iter().for_each(Work::run);
     }
 
-    /// Storage calls this only while it opens.
+    /// Those on flash. Storage calls this only while it opens.
     fn files(&self) -> Result<Vec<FileInfo>, DiskError>;
 
     /// The latest commit. Quick.
@@ -311,6 +320,14 @@ pub trait Disk: Send + Sync {
     /// While it is, the index is merged as eagerly as an idle one. Quick.
     fn set_index_cramped(&self, _is_cramped: bool) {}
 
+    /// Each path that it watches, as last seen. Quick, even while a drive hangs.
+    fn drives(&self) -> Vec<Drive> {
+        Vec::new()
+    }
+
+    /// Begins or ceases to watch a path that the settings no longer list. It does nothing for one that they do. Quick.
+    fn watch_drive(&self, _path: &str, _is_wanted: bool) {}
+
     /// What was last set, unless the machine has been restarted since.
     fn witness(&self) -> Option<Witness>;
 
@@ -323,6 +340,7 @@ impl fmt::Display for FileId {
         match self {
             Self::Journal => f.write_str("journal"),
             Self::Mark => f.write_str("synced"),
+            Self::Segment(id) if let Some(drive) = id.drive() => write!(f, "{:03}-{:08}.cold", drive.0, id.count()),
             Self::Segment(SegmentId { number, kind: SegmentKind::Log }) => write!(f, "{number:08}.log"),
             Self::Segment(SegmentId { number, kind: SegmentKind::Sorted }) => write!(f, "{number:08}.sorted"),
         }
@@ -332,10 +350,18 @@ impl fmt::Display for FileId {
 impl FileId {
     /// The reverse of `to_string`.
     pub fn from_name(name: &str) -> Option<Self> {
-        let segment = |number: &str, kind| Some(Self::Segment(SegmentId { number: number.parse().ok()?, kind }));
+        let segment = |number: &str, kind| {
+            Some(SegmentId { number: number.parse().ok()?, kind }).filter(|id| !id.is_cold()).map(Self::Segment)
+        };
+        let cold = |(drive, count): (&str, &str)| {
+            let drive = drive.parse().ok().filter(|&drive| drive < DriveNumber::COUNT)?;
+            let count = count.parse().ok().filter(|&count| count < FILES_ON_A_DRIVE)?;
+            Some(Self::Segment(SegmentId::cold(DriveNumber(drive), count))).filter(|file| file.to_string() == name)
+        };
         match name.split_once('.') {
             Some((number, "log")) => segment(number, SegmentKind::Log),
             Some((number, "sorted")) => segment(number, SegmentKind::Sorted),
+            Some((numbers, "cold")) => cold(numbers.split_once('-')?),
             _ => [Self::Journal, Self::Mark].into_iter().find(|file| file.to_string() == name),
         }
     }
@@ -359,7 +385,7 @@ impl Done {
     pub fn into_result(self) -> Result<(), DiskError> {
         match self {
             Self::Failed(error) => Err(error),
-            Self::Ok | Self::Written { .. } | Self::Read(_) | Self::Scrubbed { .. } | Self::JournalCutShort => Ok(()),
+            _ => Ok(()),
         }
     }
 }

@@ -28,6 +28,7 @@ mod checkpoint;
 mod checkup;
 mod cleanup;
 pub mod disk;
+mod drive;
 mod format;
 mod garbage;
 pub mod import;
@@ -63,8 +64,8 @@ pub use owners::MOST_OWNERS;
 pub use read::Reading;
 pub use room::Room;
 pub use salvage::Loss;
-pub use settings::Settings;
-pub use store::{Erasing, Finished, Store};
+pub use settings::{ColdSettings, Settings};
+pub use store::{DrivePolicy, Erasing, Finished, Store};
 pub use unlisted::{Remnant, read_remnants, unlisted_keys};
 
 pub type Result<T> = std::result::Result<T, disk::DiskError>;

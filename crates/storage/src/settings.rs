@@ -59,6 +59,27 @@ pub struct Settings {
     pub operations_per_s: Option<u32>,
     /// A batch that takes longer than this means that the disk has stalled.
     pub stall_after: Duration,
+    pub cold: ColdSettings,
+}
+
+/// For a node with drives. Percentages are of what values may take of the flash.
+#[derive(Clone, Debug)]
+pub struct ColdSettings {
+    /// Once the flash is this full, its oldest and largest blobs move to drives, until it is only so full.
+    pub sweep_above_percent: u64,
+    pub sweep_to_percent: u64,
+    /// Any blobs move, as fast as the drives take them.
+    pub hurry_above_percent: u64,
+    /// Copies from peers slow down, and leave the room to puts.
+    pub slow_copies_above_percent: u64,
+    /// What one write to a drive takes at most, unless a single value is larger.
+    pub step_bytes: u64,
+    /// A file takes a 64th of its drive, up to this.
+    pub max_file_bytes: u64,
+    /// The scrub reads all of a drive in this time.
+    pub scrub_period: Duration,
+    /// The pause before work that has failed, or found nothing to do, is tried again.
+    pub rest: Duration,
 }
 
 impl Settings {
@@ -95,6 +116,16 @@ impl Settings {
             scrub_rest: Duration::from_secs(60),
             operations_per_s: None,
             stall_after: Duration::from_millis(1500),
+            cold: ColdSettings {
+                sweep_above_percent: 75,
+                sweep_to_percent: 55,
+                hurry_above_percent: 80,
+                slow_copies_above_percent: 85,
+                step_bytes: (capacity_bytes / 16).min(16 * MIB),
+                max_file_bytes: GIB,
+                scrub_period: Duration::from_secs(30 * 24 * 3600),
+                rest: Duration::from_secs(1),
+            },
         }
     }
 

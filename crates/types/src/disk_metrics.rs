@@ -62,6 +62,10 @@ pub struct DiskMetrics {
     /// Set if its keys would take this much more than its disk has, once each had its own copy of what they share.
     #[n(23)]
     pub overcommitted_bytes: Option<u64>,
+    /// Set if it has drives. Its capacity, and what is used and available, then count them too: each drive that is not lost
+    /// with the share that live values may fill, and with its live bytes as used. Format 7.
+    #[n(24)]
+    pub tiers: Option<Box<crate::Tiers>>,
 }
 
 impl DiskMetrics {

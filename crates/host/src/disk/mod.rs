@@ -139,6 +139,7 @@ impl RealDisk {
             | Job::Compact
             | Job::Erase(_)
             | Job::Relink
+            | Job::OnDrive(..)
             | Job::Scrub { .. } => &self.chores,
         };
         let disk = self.clone();
@@ -267,6 +268,7 @@ impl Disk for RealDisk {
             },
             Job::Scrub { below } => return self.scrub(below).unwrap_or_else(Done::Failed),
             Job::Warm(keys) => self.warm(&keys),
+            Job::OnDrive(..) => Err(DiskError::Away("no drive is mounted".into())),
             Job::Work(work) => {
                 work.run();
                 Ok(())

@@ -241,6 +241,7 @@ impl Media {
                 return Done::JournalCutShort;
             }
             Job::Warm(_) | Job::Relink => Ok(()),
+            Job::OnDrive(..) => Err(DiskError::Away("no drive is mounted".into())),
             Job::Work(work) => {
                 work.run();
                 Ok(())

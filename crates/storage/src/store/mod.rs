@@ -5,6 +5,7 @@
 
 mod audit;
 mod calls;
+mod drives;
 mod erase;
 mod index_room;
 mod mend;
@@ -33,6 +34,7 @@ use crate::{
     space::{Demand, Space},
     unlisted::Unlisted,
 };
+pub use drives::DrivePolicy;
 pub use erase::Erasing;
 use erase::Erasure;
 use oncekv_types::{DiskMetrics, Epoch, Key, Moment, PresenceId, Value};
@@ -91,6 +93,7 @@ pub struct Store {
     furthest_batch: u64,
     has_gone_back: bool,
     is_sealed: bool,
+    drive_policy: DrivePolicy,
 }
 
 impl Store {
@@ -538,6 +541,7 @@ impl Store {
             scans_ended_for_space_total: Some(self.garbage.pins_broken_total()).filter(|&count| count > 0),
             lacking_bytes: self.checkpoints.has_failed().then(|| self.lacking_bytes()),
             overcommitted_bytes: self.overcommitted_bytes(),
+            tiers: None,
         }
     }
 }

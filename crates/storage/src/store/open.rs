@@ -180,6 +180,7 @@ impl Store {
             lost_batches: last.lost_batches || replayed.damaged || is_old,
             furthest_batch,
             has_gone_back: false,
+            drive_policy: Default::default(),
             is_sealed: last.is_sealed && !has_broken_seal && last.journal_bytes == settings.journal_bytes,
             checkpoints: Checkpoints::new(last),
             uncovered_since: None,

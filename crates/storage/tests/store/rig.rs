@@ -113,6 +113,7 @@ impl Disk for Memory {
             }
             Job::Work(work) => work.run(),
             Job::Warm(_) | Job::Relink | Job::Scrub { .. } => {}
+            Job::OnDrive(..) => unreachable!("it has no drives"),
         }
         *most_index_bytes = index_bytes.unwrap_or(0).max(*most_index_bytes);
         Done::Ok

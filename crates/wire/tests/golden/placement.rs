@@ -34,6 +34,7 @@ pub fn metrics() -> NodeMetrics {
         open_scans: 7,
         delays: None,
         disk: DiskMetrics {
+            tiers: None,
             capacity_bytes: 1,
             used_bytes: 2,
             available_bytes: 3,
