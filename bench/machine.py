@@ -1,12 +1,18 @@
 #!/usr/bin/env python3
-"""Prints a line of JSON each second, with this machine's counters and its node's metrics. `timeline.py` reads those."""
+"""Prints a line of JSON each second, with this machine's counters and its node's metrics.
+
+`timeline.py` and `breakdown.py` read those. For a node with TLS, set ONCEKV_CA and ONCEKV_TOKEN_FILE.
+"""
 
 import argparse
 import json
+import os
+import ssl
 import time
+from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 TICKS_PER_S = 100
@@ -16,11 +22,30 @@ def machine_counters() -> dict[str, float]:
     ticks = Path("/proc/stat").read_text().split()[1:]
     counters = {f"cpu_{name}_s": int(count) / TICKS_PER_S for name, count in zip(CPU_FIELDS, ticks, strict=False)}
     rows = (line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
-    return counters | {f"tcp_{name}": float(count) for name, count in zip(*rows, strict=True)}
+    disks = (line.split() for line in Path("/proc/diskstats").read_text().splitlines())
+    return (
+        counters
+        | {f"tcp_{name}": float(count) for name, count in zip(*rows, strict=True)}
+        | {f"disk_busy_s:{fields[2]}": int(fields[12]) / 1e3 for fields in disks if int(fields[12])}
+    )
 
 
-def node_metrics(endpoint: str) -> dict[str, float]:
-    with suppress(OSError), urlopen(f"{endpoint}/metrics", timeout=0.8) as answer:
+def thread_counters() -> dict[str, float]:
+    """For the threads of every `oncekv`, by their name: how long they have run, and have waited for a core."""
+    counters: dict[str, float] = defaultdict(float)
+    for name in Path("/proc").glob("[0-9]*/comm"):
+        # A process or a thread may end meanwhile.
+        with suppress(OSError):
+            for thread in name.parent.glob("task/*") if name.read_text() == "oncekv\n" else ():
+                kind = (thread / "comm").read_text().strip()
+                ran_ns, waited_ns, _ = (thread / "schedstat").read_text().split()
+                counters[f"ran_s:{kind}"] += int(ran_ns) / 1e9
+                counters[f"waited_for_core_s:{kind}"] += int(waited_ns) / 1e9
+    return counters
+
+
+def node_metrics(request: Request, trust: ssl.SSLContext) -> dict[str, float]:
+    with suppress(OSError), urlopen(request, timeout=0.8, context=trust) as answer:
         rows = (line.rsplit(" ", 1) for line in answer.read().decode().splitlines() if not line.startswith("#"))
         return {name: float(number) for name, number in rows if "_bucket{" not in name}
     return {}
@@ -30,9 +55,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("endpoint", nargs="?", help="the node's URL, if the machine has one")
     endpoint = parser.parse_args().endpoint
+    token_file = os.environ.get("ONCEKV_TOKEN_FILE")
+    headers = {"Authorization": f"Bearer {Path(token_file).read_text().strip()}"} if token_file else {}
+    trust = ssl.create_default_context(cafile=os.environ.get("ONCEKV_CA"))
     while True:
         time.sleep(1 - time.time() % 1)
-        line = {"second": int(time.time())} | machine_counters() | (node_metrics(endpoint) if endpoint else {})
+        line = {"second": int(time.time())} | machine_counters() | thread_counters()
+        if endpoint:
+            line |= node_metrics(Request(f"{endpoint}/metrics", headers=headers), trust)
         print(json.dumps(line), flush=True)
 
 
