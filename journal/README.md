@@ -119,6 +119,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The front ends' memory](front-end-memory.md) | One budget for bodies, which slow clients can't keep. [Memory for peers](memory-for-peers.md) adds to it |
 | [Memory for peers](memory-for-peers.md) | What a request makes other nodes keep is counted too; idle connections give way |
 | [One receipt for a call](one-receipt-for-a-call.md) | The store judges S3's conditions and keeps its answers, also across an upgrade |
+| [`AES256`](encryption.md) | A requirement of encrypted devices spreads as a format does |
 | [S3](s3-on-s3s.md) | How much to leave to the `s3s` crate |
 | [Access keys](access-keys.md) | One table, copied to every node under a lease |
 | [Verdicts](verdicts.md) | A node asks the members what became of a write whose leader died or stalled |

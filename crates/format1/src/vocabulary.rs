@@ -151,6 +151,6 @@ pub struct NodeInfo {
 
 impl From<NodeInfo> for today::NodeInfo {
     fn from(NodeInfo { name, peer_address, http_url, host, zone }: NodeInfo) -> Self {
-        Self { name, peer_address, http_url, host, zone, folder: None }
+        Self { name, peer_address, http_url, host, zone, folder: None, is_encrypted: false }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::Gate;
 use http::{HeaderMap, header};
-use oncekv_types::{Certainty, ClusterTime, Error, Format, Moment, Outlook, timeouts::OPEN_WITHIN};
+use oncekv_types::{Certainty, ClusterTime, Encryption, Error, Format, Moment, Outlook, timeouts::OPEN_WITHIN};
 use std::time::{Duration, SystemTime};
 use tokio::{sync::watch, time::timeout};
 
@@ -30,6 +30,10 @@ impl Gate {
 
     pub fn format(&self) -> Format {
         self.outlook().format
+    }
+
+    pub fn encryption(&self) -> Encryption {
+        self.outlook().encryption
     }
 
     /// For a request that is refused without that format. Only a node that is sure may say that it is not active.

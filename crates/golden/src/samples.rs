@@ -7,7 +7,8 @@ pub const POSITION: Position = Position { term: Term(13), index: LogIndex(14) };
 pub const UNIQUE: Unique = Unique { boot: BootId(15), serial: 16 };
 pub const MEMBER: Member =
     Member { node: NodeId(17), replica: ReplicaId(18), role: Role::Voter, born: Epoch(19), stand_in: None };
-pub const FORMATS: Formats = Formats { required: Format(3), active: Format(2) };
+pub const FORMATS: Formats =
+    Formats { required: Format(3), active: Format(2), encryption: oncekv_types::Encryption::Optional };
 pub const COMPRESSED: Form = Form::Compressed { stored: Fingerprint { size_bytes: 20, checksum: 21 } };
 
 pub fn key() -> Key {
@@ -36,7 +37,7 @@ pub fn descriptor() -> Descriptor {
 
 pub fn node_info() -> NodeInfo {
     let [name, peer_address, http_url, host, zone] = ["n", "p", "u", "h", "z"].map(String::from);
-    NodeInfo { name, peer_address, http_url, host, zone, folder: None }
+    NodeInfo { name, peer_address, http_url, host, zone, folder: None, is_encrypted: false }
 }
 
 pub fn release() -> Release {

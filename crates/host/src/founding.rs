@@ -23,7 +23,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use itertools::Itertools;
 use oncekv_node::Genesis;
-use oncekv_types::{Formats, NodeInfo, Release};
+use oncekv_types::{Encryption, Formats, NodeInfo, Release};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -135,7 +135,9 @@ fn found_cluster(id: ClusterId, founders: Vec<Card>) -> Result<Membership> {
     ensure!(hosts >= known.len().min(3), "replicas never share a `host`, and the founders have only {hosts}");
     tracing::info!(founders = known.iter().map(|info| &info.name).join(", "), "founding a new cluster");
     let newest = founders.iter().map(|card| card.release.newest_format).min().expect("this node is one");
-    let formats = Formats::at(newest);
+    let is_encrypted = known.iter().all(|info| info.is_encrypted);
+    let encryption = if is_encrypted { Encryption::Active } else { Encryption::Optional };
+    let formats = Formats { encryption, ..Formats::at(newest) };
     Release::this().check(formats)?;
     let genesis = Genesis { founders: founders.into_iter().map(|card| (card.info, card.boot)).collect() };
     Ok(Membership { charter: Charter { is_rescued: None, id, genesis }, known, formats, lineage: Lineage::default() })

@@ -68,6 +68,7 @@ pub struct Host {
 pub fn init(config: &Config) -> Result<()> {
     config.validate()?;
     ensure!(!config.founders.is_empty(), "only founders need `init`; {} has `join`, so just start it", config.name);
+    disk::check_encrypted(config, &config.dir)?;
     Folder::claim(config)?.mark_as_founder()
 }
 
@@ -80,10 +81,12 @@ pub fn is_yet_to_found(folder: &Path) -> bool {
 /// Until the cluster has been founded or joined, calls are answered with `Unavailable`.
 pub async fn start(config: &Config) -> Result<Host> {
     config.validate()?;
+    disk::check_encrypted(config, &config.dir)?;
     let tls = Certificates::open(config)?;
     migration::run(config, tls.as_deref()).await?;
     let claimed = config.clone();
     let folder = spawn_blocking(move || Folder::claim(&claimed)).await??;
+    folder.formats().encryption.check(&config.info())?;
     let mut config = config.clone();
     if !folder.is_marked_as_founder()? {
         config.join.append(&mut config.founders);

@@ -98,6 +98,7 @@ impl Node {
     pub fn outlook(&self) -> oncekv_types::Outlook {
         self.core.cx().env(|env| oncekv_types::Outlook {
             format: env.formats.active(),
+            encryption: env.formats.stored().encryption,
             cluster_lead_ms: env.clock.time().0.saturating_sub(env.now.moment.0.as_millis() as u64),
             certainty: env.formats.certainty(env.settings.release.newest_format, env.now.moment),
             clock_correction_seconds: -env.clock_error_seconds(),

@@ -1,8 +1,8 @@
 //! How a later format spreads. Any node may require it. Reports and their answers carry that to every node, and once
-//! all have stored it, placement makes the format active.
+//! all have stored it, placement makes the format active. [`Encryption`] spreads with it, but placement requires that by itself.
 
 use crate::node::Node;
-use oncekv_types::{Certainty, Format, Formats, Moment};
+use oncekv_types::{Certainty, Encryption, Format, Formats, Moment};
 use std::time::Duration;
 
 /// Placement answers a node every second, if it can.
@@ -11,9 +11,18 @@ const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 /// What placement tells the nodes. One that has not reported counts as having stored nothing.
 pub(crate) fn of_cluster(nodes: &[Node]) -> Formats {
     let members = nodes.iter().filter(|node| node.info.is_some() || node.holds.count > 0);
-    let stored = members.map(|node| node.metrics.formats);
+    let stored = members.clone().map(|node| node.metrics.formats);
     let everywhere = stored.clone().map(|formats| formats.required).min().unwrap_or_default();
-    stored.fold(Formats::at(everywhere), Formats::merge)
+    let next_step = |node: &Node| {
+        let is_encrypted = node.info.as_ref().is_some_and(|info| info.is_encrypted);
+        match node.metrics.formats {
+            stored if !is_encrypted || stored.active < Format::SEVENTH => Encryption::Optional,
+            Formats { encryption: Encryption::Optional, .. } => Encryption::Required,
+            _ => Encryption::Active,
+        }
+    };
+    let encryption = members.map(next_step).min().unwrap_or_default();
+    stored.fold(Formats { encryption, ..Formats::at(everywhere) }, Formats::merge)
 }
 
 /// One node's side. It acts only on what is durable, here or on a peer, so that no restart takes it back.
@@ -85,7 +94,7 @@ mod tests {
     use oncekv_types::NodeInfo;
 
     fn formats(required: u16, active: u16) -> Formats {
-        Formats { required: Format(required), active: Format(active) }
+        Formats { required: Format(required), ..Formats::at(Format(active)) }
     }
 
     fn node(required: u16, active: u16) -> Node {
@@ -104,6 +113,25 @@ mod tests {
     #[test]
     fn an_active_format_outlives_a_silent_member() {
         assert_eq!(of_cluster(&[node(3, 3), node(3, 2), node(0, 0)]), formats(3, 3));
+    }
+
+    #[test]
+    fn encryption_is_required_once_every_member_has_it_and_active_once_all_have_stored_that() {
+        use Encryption::*;
+        let member = |format, (is_encrypted, encryption)| {
+            let mut node =
+                Node { info: Some(NodeInfo { is_encrypted, ..NodeInfo::default() }), ..node(format, format) };
+            node.metrics.formats.encryption = encryption;
+            node
+        };
+        let among = |format, members: [_; 2]| of_cluster(&members.map(|it| member(format, it))).encryption;
+        assert_eq!(among(7, [(true, Optional), (false, Optional)]), Optional);
+        assert_eq!(among(6, [(true, Optional), (true, Optional)]), Optional);
+        assert_eq!(among(7, [(true, Optional), (true, Optional)]), Required);
+        assert_eq!(among(7, [(true, Required), (true, Optional)]), Required);
+        assert_eq!(among(7, [(true, Required), (false, Required)]), Required, "one has joined in between");
+        assert_eq!(among(7, [(true, Required), (true, Required)]), Active);
+        assert_eq!(among(0, [(true, Active), (true, Optional)]), Active);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Hands each operation that the library has parsed to the method of [`Call`] that has its name.
 
-use crate::{call::Call, error::failed, store::Store};
+use crate::{call::Call, encryption, error::failed, store::Store};
 use oncekv_access::Grant;
 use s3s::{S3Request, S3Response, S3Result, dto::*};
 use std::sync::Arc;
@@ -26,6 +26,9 @@ macro_rules! operations {
                 let (call, input) = Call::split(&store, request);
                 call.caller.answer_under(&call.grant);
                 call.verify_xml().await?;
+                if call.headers.contains_key(encryption::HEADER) {
+                    Box::pin(store.require_encryption()).await?;
+                }
                 call.$name(input).await
             })*
         }
@@ -45,6 +48,9 @@ operations! {
     get_bucket_cors: GetBucketCorsInput => GetBucketCorsOutput,
     put_bucket_cors: PutBucketCorsInput => PutBucketCorsOutput,
     delete_bucket_cors: DeleteBucketCorsInput => DeleteBucketCorsOutput,
+    get_bucket_encryption: GetBucketEncryptionInput => GetBucketEncryptionOutput,
+    put_bucket_encryption: PutBucketEncryptionInput => PutBucketEncryptionOutput,
+    delete_bucket_encryption: DeleteBucketEncryptionInput => DeleteBucketEncryptionOutput,
     list_buckets: ListBucketsInput => ListBucketsOutput,
     list_objects: ListObjectsInput => ListObjectsOutput,
     list_objects_v2: ListObjectsV2Input => ListObjectsV2Output,

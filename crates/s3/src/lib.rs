@@ -18,6 +18,7 @@ mod cors;
 mod delete;
 mod digests;
 mod early_id;
+mod encryption;
 mod error;
 mod lengthy;
 mod list;
@@ -200,7 +201,12 @@ impl S3 {
             Checked::Refused(answer) => Ok(answer),
             Checked::Right(request) => {
                 address.refuse_if_ambiguous(&self.store).await?;
-                call_library(&self.library, admit::for_library(request, &address)?).await
+                let is_about_bytes = address.names_object() && request.method() != Method::DELETE;
+                let mut answer = call_library(&self.library, admit::for_library(request, &address)?).await?;
+                if is_about_bytes && answer.status().is_success() {
+                    self.store.report_encryption(answer.headers_mut());
+                }
+                Ok(answer)
             }
         }
     }

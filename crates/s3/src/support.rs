@@ -61,8 +61,13 @@ const MEANINGFUL: Allowed = &[
 ];
 const CONDITIONS: Allowed = &["if-match", "if-none-match", "if-unmodified-since"];
 /// Outside a copy the directive has no source to be about, and Amazon ignores it. s3fs sends it there.
-const METADATA: Allowed =
-    &["x-amz-meta-*", "content-encoding", "x-amz-metadata-directive=COPY", "x-amz-metadata-directive=REPLACE"];
+const METADATA: Allowed = &[
+    "x-amz-meta-*",
+    "content-encoding",
+    "x-amz-metadata-directive=COPY",
+    "x-amz-metadata-directive=REPLACE",
+    "x-amz-server-side-encryption=AES256",
+];
 const SOURCE: Allowed = &[
     "x-amz-copy-source",
     "x-amz-copy-source-if-match",
@@ -102,6 +107,8 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         }
         "GetBucketCors" | "DeleteBucketCors" => &[&["cors"]],
         "PutBucketCors" => &[BODY, PLAIN, &["cors"]],
+        "GetBucketEncryption" | "DeleteBucketEncryption" => &[&["encryption"]],
+        "PutBucketEncryption" => &[BODY, PLAIN, &["encryption"]],
         "GetBucketLocation" => &[&["location"]],
         "ListBuckets" => &[&["prefix", "max-buckets", "continuation-token", "bucket-region"]],
         "ListObjects" => &[LIST, &["max-keys", "marker"]],

@@ -118,7 +118,7 @@ impl Call<'_> {
         for _ in 0..TRIES {
             let source = self.source(from).await?;
             let item = source.found.item.clone();
-            if onto_itself && !replace && asked.is_none() {
+            if onto_itself && !replace && asked.is_none() && !self.headers.contains_key(crate::encryption::HEADER) {
                 return Err(s3_error!(InvalidRequest, "copying an object to itself must replace its metadata"));
             }
             let mut attributes =

@@ -26,6 +26,10 @@ pub struct NodeInfo {
     #[n(5)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folder: Option<FolderTag>,
+    /// It has `storage.encrypted`. Release 0.6.0 drops this as it passes it on, so nothing heeds it before format 7.
+    #[cbor(n(6), default, skip_if = "crate::format::is_default")]
+    #[serde(default, skip_serializing_if = "crate::format::is_default")]
+    pub is_encrypted: bool,
 }
 
 /// Tells apart the folders that have run under one name.

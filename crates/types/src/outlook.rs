@@ -1,12 +1,13 @@
 //! What a front end must know of its cluster, without a call.
 
-use crate::Format;
+use crate::{Encryption, Format};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outlook {
     /// The active one.
     pub format: Format,
     pub certainty: Certainty,
+    pub encryption: Encryption,
     /// The time of day by most nodes' clocks, less that by this one's. Zero unless they disagree.
     pub clock_correction_seconds: i64,
     /// The [cluster's time](crate::ClusterTime), less the node's [own](crate::Moment).
@@ -28,6 +29,7 @@ impl Default for Outlook {
         Self {
             format: Format::NEWEST,
             certainty: Certainty::Confirmed,
+            encryption: Encryption::Optional,
             clock_correction_seconds: 0,
             cluster_lead_ms: 0,
         }

@@ -37,15 +37,54 @@ pub struct Formats {
     /// What nodes may write.
     #[n(1)]
     pub active: Format,
+    /// Format 7.
+    #[cbor(n(2), default, skip_if = "crate::format::is_default")]
+    #[serde(default, skip_serializing_if = "crate::format::is_default")]
+    pub encryption: Encryption,
 }
 
 impl Formats {
     pub fn at(format: Format) -> Self {
-        Self { required: format, active: format }
+        Self { required: format, active: format, encryption: Encryption::Optional }
     }
 
     pub fn merge(self, other: Self) -> Self {
-        Self { required: self.required.max(other.required), active: self.active.max(other.active) }
+        Self {
+            required: self.required.max(other.required),
+            active: self.active.max(other.active),
+            encryption: self.encryption.max(other.encryption),
+        }
+    }
+}
+
+/// Whether a cluster keeps its data only on encrypted devices. It rises in the same two steps as a format.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen,
+)]
+#[cbor(index_only)]
+#[serde(rename_all = "lowercase")]
+pub enum Encryption {
+    #[default]
+    #[n(0)]
+    Optional,
+    /// Every node has had `storage.encrypted` at once. A node that knows this links to none without it.
+    #[n(1)]
+    Required,
+    /// Every node has stored that. So clients may be promised it.
+    #[n(2)]
+    Active,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the cluster keeps its data only on encrypted devices, and this node lacks `storage.encrypted`; encrypt its devices, and set that"
+)]
+pub struct NotEncrypted;
+
+impl Encryption {
+    /// Whether that node can be a member.
+    pub fn check(self, node: &crate::NodeInfo) -> Result<(), NotEncrypted> {
+        if node.is_encrypted || self == Self::Optional { Ok(()) } else { Err(NotEncrypted) }
     }
 }
 

@@ -155,7 +155,7 @@ impl Findings {
     }
 
     fn upgrade(&mut self, status: &ClusterStatus) {
-        let Formats { required, active } = status.formats();
+        let Formats { required, active, .. } = status.formats();
         let newest = status.nodes.iter().map(|node| node.metrics.release.newest_format).max().unwrap_or_default();
         if required > active {
             self.add(format!("Format {required} becomes active once every node is up, in a release that has it"), None);

@@ -17,6 +17,7 @@ mod damage;
 mod deltas;
 mod dev;
 mod edits;
+mod encryption;
 mod files;
 mod format;
 mod gaps;

@@ -127,6 +127,17 @@ pub struct Storage {
     pub scrub: Option<Size>,
     /// Memory for the index's blocks.
     pub cache: Option<Size>,
+    pub encrypted: Option<Encrypted>,
+}
+
+/// How all of a node's devices are encrypted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Encrypted {
+    /// The node checks that.
+    DmCrypt,
+    /// Out of the node's sight, on the operator's word.
+    ByProvider,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -325,6 +336,7 @@ impl Config {
             host: self.host.as_deref().unwrap_or(default_host).into(),
             zone: self.zone.clone().unwrap_or_default(),
             folder: None,
+            is_encrypted: self.storage.encrypted.is_some(),
         }
     }
 }

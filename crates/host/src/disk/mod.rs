@@ -6,6 +6,7 @@ mod aio;
 mod ballast;
 mod buffers;
 mod convoy;
+mod encryption;
 mod files;
 mod handles;
 #[cfg(feature = "phantom")]
@@ -14,6 +15,7 @@ mod requirements;
 mod stopped;
 mod witness;
 
+pub(crate) use encryption::check as check_encrypted;
 pub(crate) use requirements::{check as check_requirements, check_writes_in_place};
 pub(crate) use stopped::StoppedDisk;
 pub use witness::{DiskId, check_witness_folder};

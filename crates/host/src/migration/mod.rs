@@ -118,7 +118,7 @@ impl Migration {
             id: ClusterId(charter.id),
             genesis: Genesis { founders: charter.into_founders() },
         });
-        let formats = Formats { required: Format::OLDEST, active: Format(2) };
+        let formats = Formats { required: Format::OLDEST, ..Formats::at(Format(2)) };
         let identity = Identity { charter, offered_bytes, formats, ..Identity::new(cluster, name, DiskId(disk)) };
         if identity.charter.is_none() {
             // It has never run, so it has nothing to convert.

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    BootId, ForgottenFolders, Format, Formats, NodeId, NodeInfo, Release, Unsupported,
+    BootId, ForgottenFolders, Format, Formats, NodeId, NodeInfo, Release,
     format::{self, Encoded},
 };
 use oncekv_wire::Lane;
@@ -77,16 +77,16 @@ impl Card {
         Err(Refusal::Release { node: self.info.name.clone(), reason })
     }
 
-    /// Two nodes talk in the later of their active formats, provided that both their releases can be in the cluster.
+    /// Two nodes talk in the later of their active formats, provided that their releases and devices let both be in the cluster.
     pub fn agree(&self, other: &Card) -> Result<(), Refusal> {
         let formats = self.formats.merge(other.formats);
         if formats == Formats::default() {
             return Ok(());
         }
         [other, self].into_iter().try_for_each(|card| {
-            let refuse =
-                |reason: Unsupported| Refusal::Release { node: card.info.name.clone(), reason: reason.to_string() };
-            card.release.check(formats).map_err(refuse)
+            let refuse = |reason: String| Refusal::Release { node: card.info.name.clone(), reason };
+            card.release.check(formats).map_err(|reason| refuse(reason.to_string()))?;
+            formats.encryption.check(&card.info).map_err(|reason| refuse(reason.to_string()))
         })
     }
 }
@@ -324,7 +324,7 @@ pub(super) mod tests {
     use crate::{disk::DiskId, folder::Identity};
     use oncekv_golden::{Golden, samples::*};
     use oncekv_node::Genesis;
-    use oncekv_types::{Epoch, FolderId, FolderTag, Rank};
+    use oncekv_types::{Encryption, Epoch, FolderId, FolderTag, Rank};
 
     pub fn card() -> Card {
         let (uptime, lineage) = (Duration::new(2, 3), Lineage::default());
@@ -368,6 +368,27 @@ pub(super) mod tests {
     fn the_card_of_a_raised_folder_keeps_its_bytes() {
         let card = Card { lineage: Lineage::default().sealed(), is_raised: true, ..card() };
         insta::assert_snapshot!(Golden::default().record(card).to_string());
+    }
+
+    fn encrypted(encryption: Encryption) -> Card {
+        let info = NodeInfo { name: "encrypted".into(), is_encrypted: true, ..node_info() };
+        Card { info, formats: Formats { encryption, ..FORMATS }, ..card() }
+    }
+
+    #[test]
+    fn the_card_of_an_encrypted_node_keeps_its_bytes() {
+        let mut golden = Golden::default();
+        golden.record(encrypted(Encryption::Required)).record(encrypted(Encryption::Active).formats);
+        insta::assert_snapshot!(golden.to_string());
+    }
+
+    #[test]
+    fn once_encryption_is_required_the_side_without_it_is_ousted() {
+        assert!(card().agree(&encrypted(Encryption::Optional)).is_ok());
+        let (plain, member) = (card(), encrypted(Encryption::Required));
+        for refusal in [plain.agree(&member), member.agree(&plain)].map(Result::unwrap_err) {
+            assert!(refusal.ousting(&plain).is_some() && refusal.ousting(&member).is_none(), "{refusal}");
+        }
     }
 
     #[test]

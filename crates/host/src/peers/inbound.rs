@@ -120,7 +120,7 @@ impl Peers {
     fn open_lane(&self, card: &Card, lane: Lane, inbox: &Inbox) -> Result<CancellationToken, Refusal> {
         let (mut state, caller) = (self.state.lock(), &card.info);
         // The news may have come while it was being judged.
-        if caller.is_among(&state.forgotten) {
+        if caller.is_among(&state.forgotten) || self.formats.borrow().encryption.check(caller).is_err() {
             return Err(Refusal::NotReady);
         }
         if lane == Lane::Control {

@@ -155,7 +155,15 @@ impl Peers {
     }
 
     pub fn learn_formats(&self, formats: Formats) {
+        // A node may have been let in just before. Its links end before this one can say that it has stored the news.
+        let state = self.state.lock();
         self.formats.send_modify(|known| *known = known.merge(formats));
+        let barred = state.holders.iter().filter(|(_, holder)| formats.encryption.check(&holder.info).is_err());
+        barred.filter_map(|(node, _)| state.sessions.get(node)).for_each(CancellationToken::cancel);
+        if let Err(reason) = formats.encryption.check(&self.info) {
+            let refusal = Refusal::Release { node: self.info.name.clone(), reason: reason.to_string() };
+            let _ = self.ousted.set(Ousting::Refused(refusal));
+        }
     }
 
     /// From now on peers may link to this node.

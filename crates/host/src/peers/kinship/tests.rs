@@ -98,7 +98,7 @@ async fn a_node_that_has_not_finished_format_4_gets_no_link_whoever_calls() {
         let (node, old) =
             (Node::running("n1", Lineage::default()).await, Node::running("n2", Lineage::default()).await);
         assert!(node.is_let_in_by(&old).await && node.reply_to(old.peers.card()).await.is_ok());
-        old.peers.formats.send_replace(Formats { required: Format(required), active: Format(active) });
+        old.peers.formats.send_replace(Formats { required: Format(required), ..Formats::at(Format(active)) });
         let refusal = node.reply_to(old.peers.card()).await.unwrap_err();
         assert!(matches!(refusal.ousting(&old.peers.card()), Some(Ousting::Refused(_))), "{refusal}");
         assert!(!node.is_let_in_by(&old).await && !node.peers.ousted.initialized());
