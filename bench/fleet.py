@@ -44,10 +44,11 @@ def sample(stack: ExitStack, file: Path, *endpoint: str) -> None:
 
 def node(options: argparse.Namespace, stack: ExitStack) -> int:
     index, host = options.index, options.hosts[options.index]
-    founders = json.dumps([f"{it}:9400" for it in options.hosts])
+    founders = json.dumps([f"{it}:9400" for it in options.hosts[:ZONES]])
     settings = options.dir / f"n{index}.toml"
     settings.write_text(SETTINGS.format(zone=index % ZONES, founders=founders, host=host, **vars(options)))
-    subprocess.run((options.binary, "init", f"--config={settings}"), check=True)
+    if index < ZONES:
+        subprocess.run((options.binary, "init", f"--config={settings}"), check=True)
     sample(stack, options.out / f"n{index}.counters", f"https://{host}:7400")
     log = stack.enter_context((options.out / f"n{index}.log").open("w"))
     return subprocess.run((options.binary, "serve", f"--config={settings}"), stderr=log, check=False).returncode
