@@ -1,12 +1,15 @@
 //! A node's life in one process: enter the cluster, open the disk, run, and begin again after damage to the index.
 
 mod formats;
+mod sizes;
+
+pub use sizes::DriveRoom;
 
 use crate::{
     Config,
     config::LEAST_CAPACITY,
     discovery,
-    disk::{self, Ballast, RealDisk},
+    disk::{self, Ballast, Drives, RealDisk},
     driver::{Door, Driver},
     folder::Folder,
     founding::{self, Membership},
@@ -88,7 +91,7 @@ impl Site {
     /// The id comes last, or a crash could let in a retired folder that doesn't know what it lacks.
     fn take_new_id(&self) -> Result<()> {
         tracing::warn!("{}; it takes a new id, and will catch up as an old disk does", Refusal::NeedsNewId);
-        let disk = self.open_disk()?;
+        let disk = self.open_disk(Drives::default())?;
         let marked = oncekv_node::mark_as_old(&self.settings(self.capacity_bytes()), disk.clone(), rand::random());
         disk.close();
         marked?;
@@ -150,10 +153,20 @@ impl Site {
         result
     }
 
-    fn open_disk(&self) -> Result<Arc<RealDisk>, DiskError> {
+    fn open_drives(&self) -> Result<Drives> {
+        let drives = Drives::open(&self.config)?;
+        let room = DriveRoom::measure(&self.config, &self.folder, &drives);
+        if room != self.folder.drive_room() {
+            self.with_room(|| self.folder.store_drive_room(room))?;
+        }
+        Ok(drives)
+    }
+
+    fn open_disk(&self, drives: Drives) -> Result<Arc<RealDisk>, DiskError> {
         let default_bytes = (self.capacity_bytes() / 128).clamp(32 << 20, 128 << 20);
+        let default_bytes = default_bytes.max(self.folder.drive_room().map_or(0, DriveRoom::index_cache_bytes));
         let cache_bytes = self.config.storage.cache.map_or(default_bytes, |size| size.0);
-        RealDisk::open(&self.folder.path, self.folder.disk_id(), cache_bytes)
+        RealDisk::with_drives(&self.folder.path, self.folder.disk_id(), cache_bytes, drives)
     }
 
     /// With a membership, the node starts empty.
@@ -162,7 +175,7 @@ impl Site {
         if membership.is_some() {
             RealDisk::discard(path, self.folder.disk_id())?;
         }
-        let (disk, capacity_bytes) = (self.open_disk()?, self.capacity_bytes());
+        let (disk, capacity_bytes) = (self.open_disk(self.open_drives()?)?, self.capacity_bytes());
 
         let formats = self.folder.formats_in_use().merge(membership.as_ref().map(|it| it.formats).unwrap_or_default());
         let mut settings = self.settings(capacity_bytes);
@@ -256,6 +269,7 @@ impl Site {
 
     fn settings(&self, capacity_bytes: u64) -> Settings {
         let (config, mut settings) = (&self.config, Settings::new(self.config.info(), capacity_bytes));
+        self.folder.drive_room().inspect(|room| room.enlarge(&mut settings));
         let storage = &mut settings.storage;
         // Unless a limit is set, space that others give back later is the node's to use.
         storage.capacity_bytes = self.limit_bytes();

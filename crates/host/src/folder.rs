@@ -2,6 +2,7 @@
 
 use crate::{
     Config,
+    boot::DriveRoom,
     disk::{self, DiskId},
     files::{self, Depth, sync_folder},
     lineage::Lineage,
@@ -98,13 +99,29 @@ pub struct Identity {
     /// From a marked folder's first start until it has a charter. Each boot follows it, so whichever a genesis names is of this folder.
     #[n(11)]
     pub founding_epoch: Option<Epoch>,
+    /// Only default sizes follow from it, so a release that drops it loses nothing.
+    #[n(20)]
+    pub drive_room: Option<DriveRoom>,
 }
 
 impl Identity {
     /// Of a folder that has never run.
     pub fn new(cluster: String, name: String, disk: DiskId) -> Self {
         let (charter, offered_bytes, formats, rank, lineage, forgotten) = Default::default();
-        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage, forgotten, founding_epoch: None }
+        let (founding_epoch, drive_room) = (None, None);
+        Self {
+            cluster,
+            name,
+            disk,
+            charter,
+            offered_bytes,
+            formats,
+            rank,
+            lineage,
+            forgotten,
+            founding_epoch,
+            drive_room,
+        }
     }
 
     pub fn ensure_fits(&self, config: &Config) -> Result<()> {
@@ -287,6 +304,14 @@ impl Folder {
             let forgotten = &identity.forgotten | folders;
             (forgotten != identity.forgotten).then(|| Identity { forgotten, ..identity.clone() })
         })
+    }
+
+    pub fn drive_room(&self) -> Option<DriveRoom> {
+        self.stored.lock().drive_room
+    }
+
+    pub fn store_drive_room(&self, drive_room: Option<DriveRoom>) -> Result<()> {
+        self.change(|identity| Some(Identity { drive_room, ..identity.clone() }))
     }
 
     pub fn lineage(&self) -> Lineage {

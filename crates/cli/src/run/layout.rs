@@ -5,7 +5,7 @@
 use super::bind;
 use anyhow::{Context, Result, ensure};
 use oncekv_access::Credentials;
-use oncekv_host::Config;
+use oncekv_host::{Config, config::MAX_DRIVES};
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
@@ -21,6 +21,9 @@ pub struct Layout {
     /// How many nodes. A cluster that has more already keeps them all [default: 3, or as many as it has]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=i64::from(S3_OFFSET)))]
     nodes: Option<u16>,
+    /// How many drives each node has, as the folders DIR/n1-drive1 and so on. A node that has more already keeps them all
+    #[arg(long, value_parser = clap::value_parser!(u8).range(..=MAX_DRIVES as i64))]
+    drives: Option<u8>,
     /// The folder for the nodes' data, settings and logs
     #[arg(long, default_value = "oncekv-data")]
     pub dir: PathBuf,
@@ -59,6 +62,10 @@ impl Layout {
             if index == 0 && founders == 1 && !known.is_empty() && !oncekv_host::is_yet_to_found(&self.dir.join("n1")) {
                 name_joiners(&mut config, count);
             }
+            // A new node gets as many as the first has.
+            let count = config.drives.len().max(self.drives.unwrap_or(0).into());
+            config.drives.retain(|_| index < known.len());
+            add_drives(&mut config, count);
             self.apply_settings(&mut config)?;
             let ports = [("HTTP", config.http.listen), ("S3", config.s3.listen), ("peers", config.peer.listen)];
             for (what, address) in ports {
@@ -80,6 +87,15 @@ impl Layout {
         for config in configs.iter().filter(|_| known.is_empty()) {
             oncekv_host::init(&Config { dir: self.dir.join(&config.dir), ..config.clone() })?;
         }
+        // Likewise, since a drive that a file lists may be an empty mount point.
+        for (index, config) in configs.iter().enumerate() {
+            let had = known.get(index).map_or(0, |known| known.drives.len());
+            let drives = config.drives.iter().map(|drive| self.dir.join(drive)).collect();
+            let config = Config { dir: self.dir.join(&config.dir), drives, ..config.clone() };
+            for drive in &config.drives[had..] {
+                oncekv_host::disk::init_drive(&config, drive, false)?;
+            }
+        }
         let write = |(index, config): (usize, &Config)| {
             let path = self.file(&config.name, "toml");
             // A file that says the same already keeps its owner's comments.
@@ -99,7 +115,8 @@ impl Layout {
         }
         for assignment in &self.set {
             let (key, text) = assignment.split_once('=').unwrap_or_default();
-            let ours = ["name", "cluster", "dir", "founders", "join", "http.listen", "s3.listen", "peer.listen"];
+            let ours =
+                ["name", "cluster", "dir", "drives", "founders", "join", "http.listen", "s3.listen", "peer.listen"];
             ensure!(!ours.contains(&key.trim()), "--set {key}: `dev` chooses this itself");
             // In the file, a relative path would start from DIR.
             let names_file = ["tls.ca", "tls.cert", "tls.key", "auth.admin_key"].contains(&key.trim());
@@ -123,6 +140,12 @@ fn place(config: &mut Config, index: usize, port: u16, founders: usize) {
     config.http.listen = address(0, index);
     config.s3.listen = address(S3_OFFSET, index);
     config.peer.listen = address(PEER_OFFSET, index);
+}
+
+fn add_drives(config: &mut Config, count: usize) {
+    let names = (1..).map(|number| PathBuf::from(format!("{}-drive{number}", config.name)));
+    let new = Vec::from_iter(names.filter(|name| !config.drives.contains(name)).take(count - config.drives.len()));
+    config.drives.extend(new);
 }
 
 /// So that a sole founder can't serve alone from an old copy of its folder.

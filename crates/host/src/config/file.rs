@@ -12,7 +12,7 @@ impl Config {
         let mut config = Self::parse(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
         let folder = std::path::absolute(path)?.with_file_name("");
         let files = [&mut config.tls.ca, &mut config.tls.cert, &mut config.tls.key, &mut config.auth.admin_key];
-        for path in files.into_iter().flatten().chain([&mut config.dir]) {
+        for path in files.into_iter().flatten().chain([&mut config.dir]).chain(&mut config.drives) {
             *path = folder.join(&*path);
         }
         Ok(Self { source: Source::File(std::path::absolute(path)?), ..config })

@@ -18,14 +18,18 @@ use std::{
 };
 
 pub(crate) const LEAST_CAPACITY: Size = Size(64 << 20);
+pub const MAX_DRIVES: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub name: String,
     pub cluster: String,
-    /// Holds all the node's durable state.
+    /// Holds all the node's durable state, but for the values that have moved to drives.
     pub dir: PathBuf,
+    /// Folders on hard disks, for cold values.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub drives: Vec<PathBuf>,
     /// A range's replicas never share a host.
     pub host: Option<String>,
     pub zone: Option<String>,
@@ -123,6 +127,8 @@ impl Default for Peer {
 #[serde(default, deny_unknown_fields)]
 pub struct Storage {
     pub capacity: Option<Size>,
+    /// The most that the node may use of each drive.
+    pub drive_capacity: Option<Size>,
     /// How much the scrub reads in a second.
     pub scrub: Option<Size>,
     /// Memory for the index's blocks.
@@ -266,6 +272,7 @@ impl Config {
             name: name.into(),
             cluster: cluster.into(),
             dir: dir.into(),
+            drives: Vec::new(),
             source: Source::Program,
             host: None,
             zone: None,

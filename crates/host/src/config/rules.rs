@@ -1,7 +1,7 @@
 //! What settings must satisfy beyond their types. Above all: a node that other machines can reach does not start
 //! without credentials and TLS, unless each is turned off by name.
 
-use super::{Config, LEAST_CAPACITY, Size};
+use super::{Config, LEAST_CAPACITY, MAX_DRIVES, Size};
 use std::{collections::BTreeSet, time::Duration};
 
 const MAX_LABEL_BYTES: usize = 253;
@@ -24,6 +24,7 @@ impl Config {
 
     pub(super) fn check(&self) -> Result<(), Fault> {
         self.check_labels()?;
+        self.check_drives()?;
         self.check_addresses()?;
         self.check_amounts()?;
         self.check_protections()
@@ -41,6 +42,20 @@ impl Config {
             require(valid, key, format!("use 1 to {MAX_LABEL_BYTES} letters, digits, `.`, `_`, `-` or `:`"))?;
         }
         require(!self.dir.as_os_str().is_empty(), "dir", "name the folder for the node's data")
+    }
+
+    fn check_drives(&self) -> Result<(), Fault> {
+        require(self.drives.len() <= MAX_DRIVES, "drives", format!("a node may have at most {MAX_DRIVES}"))?;
+        for (at, drive) in self.drives.iter().enumerate() {
+            require(!drive.as_os_str().is_empty(), "drives", "name a folder for each")?;
+            let mut others = self.drives[..at].iter().chain([&self.dir]);
+            if let Some(other) = others.find(|other| other.starts_with(drive) || drive.starts_with(other)) {
+                let problem =
+                    format!("{} overlaps {}; give each a folder of its own", drive.display(), other.display());
+                return Err(Fault { key: "drives", problem });
+            }
+        }
+        Ok(())
     }
 
     fn check_addresses(&self) -> Result<(), Fault> {
@@ -71,6 +86,7 @@ impl Config {
     fn check_amounts(&self) -> Result<(), Fault> {
         let sizes = [
             ("storage.capacity", self.storage.capacity, LEAST_CAPACITY),
+            ("storage.drive_capacity", self.storage.drive_capacity, Size(16 << 20)),
             ("storage.scrub", self.storage.scrub, Size(1 << 20)),
             ("storage.cache", self.storage.cache, Size(8 << 20)),
             ("range.max_size", self.range.max_size, Size(1 << 20)),

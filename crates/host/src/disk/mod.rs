@@ -6,6 +6,7 @@ mod aio;
 mod ballast;
 mod buffers;
 mod convoy;
+mod drives;
 mod encryption;
 mod files;
 mod handles;
@@ -15,6 +16,7 @@ mod requirements;
 mod stopped;
 mod witness;
 
+pub use drives::{Drives, init_drive};
 pub(crate) use encryption::check as check_encrypted;
 pub(crate) use requirements::{check as check_requirements, check_writes_in_place};
 pub(crate) use stopped::StoppedDisk;
@@ -34,7 +36,7 @@ use convoy::Convoy;
 use files::Files;
 use oncekv_index::Index;
 use oncekv_storage::disk::{
-    Changes, Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Run, Tables, Usage, Witness, Work,
+    Changes, Disk, DiskError, Done, Drive, FileId, FileInfo, Job, JobId, Run, Tables, Usage, Witness, Work,
 };
 use std::{
     fs, io,
@@ -50,6 +52,7 @@ const WARM_KEYS_PER_THREAD: usize = 32;
 pub struct RealDisk {
     folder: PathBuf,
     files: Files,
+    drives: Drives,
     #[cfg(feature = "phantom")]
     phantom: phantom::Phantom,
     index: Index,
@@ -66,6 +69,10 @@ pub struct RealDisk {
 impl RealDisk {
     /// The caller holds the folder's lock. Call [`RealDisk::close`] before giving that up.
     pub fn open(folder: &Path, id: DiskId, cache_bytes: u64) -> Result<Arc<Self>, DiskError> {
+        Self::with_drives(folder, id, cache_bytes, Drives::default())
+    }
+
+    pub fn with_drives(folder: &Path, id: DiskId, cache_bytes: u64, drives: Drives) -> Result<Arc<Self>, DiskError> {
         let failed = |error| io_error(folder.display(), error);
         // The index is made before the journal, so with a journal there it must exist.
         if !folder.join(FileId::Journal.to_string()).try_exists().map_err(failed)? {
@@ -76,6 +83,7 @@ impl RealDisk {
         let disk = Self {
             folder: folder.into(),
             files: Files::new(folder, true)?,
+            drives,
             #[cfg(feature = "phantom")]
             phantom: Default::default(),
             identity: OnceLock::new(),
@@ -131,6 +139,7 @@ impl RealDisk {
     /// Starts a job, and calls `finished` from another thread.
     pub fn submit(self: &Arc<Self>, job: Job, finished: impl FnOnce(Done) + Send + 'static) {
         let pool = match job {
+            Job::OnDrive(mount, job) => return self.drives.submit(mount, job, finished),
             Job::Write(_) | Job::HashAndWrite(_) => &self.writes,
             Job::Read(_) => &self.reads,
             Job::Commit(_) => &self.commits,
@@ -141,7 +150,6 @@ impl RealDisk {
             | Job::Compact
             | Job::Erase(_)
             | Job::Relink
-            | Job::OnDrive(..)
             | Job::Scrub { .. } => &self.chores,
         };
         let disk = self.clone();
@@ -179,6 +187,7 @@ impl RealDisk {
 
     /// Once this returns, nothing touches the folder any more.
     pub fn close(&self) {
+        self.drives.close();
         self.index.stop_merging();
         for pool in [&self.writes, &self.reads, &self.commits, &self.lookups, &self.chores] {
             pool.close();
@@ -270,7 +279,7 @@ impl Disk for RealDisk {
             },
             Job::Scrub { below } => return self.scrub(below).unwrap_or_else(Done::Failed),
             Job::Warm(keys) => self.warm(&keys),
-            Job::OnDrive(..) => Err(DiskError::Away("no drive is mounted".into())),
+            Job::OnDrive(mount, job) => return self.drives.run(mount, job),
             Job::Work(work) => {
                 work.run();
                 Ok(())
@@ -323,6 +332,14 @@ impl Disk for RealDisk {
 
     fn set_index_cramped(&self, is_cramped: bool) {
         self.index.set_cramped(is_cramped);
+    }
+
+    fn drives(&self) -> Vec<Drive> {
+        self.drives.report()
+    }
+
+    fn watch_drive(&self, path: &str, is_wanted: bool) {
+        self.drives.watch(path, is_wanted);
     }
 
     fn witness(&self) -> Option<Witness> {

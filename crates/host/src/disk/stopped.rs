@@ -1,9 +1,9 @@
 //! A stopped node's disk, which can only be read.
 
-use super::{DiskId, INDEX, WitnessFile, files::Files};
+use super::{DiskId, INDEX, WitnessFile, drives::StoppedDrives, files::Files};
 use crate::files::real;
 use oncekv_index::Index;
-use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, ReadJob, Tables, Usage, Witness};
+use oncekv_storage::disk::{Disk, DiskError, Done, Drive, FileInfo, Job, ReadJob, Tables, Usage, Witness};
 use std::{path::Path, sync::Arc};
 
 const CACHE_BYTES: u64 = 128 << 20;
@@ -11,6 +11,7 @@ const CACHE_BYTES: u64 = 128 << 20;
 pub(crate) struct StoppedDisk {
     id: DiskId,
     files: Files,
+    drives: StoppedDrives,
     tables: Arc<dyn Tables>,
 }
 
@@ -19,6 +20,7 @@ impl StoppedDisk {
         Ok(Self {
             id,
             files: Files::new(folder, false)?,
+            drives: StoppedDrives::default(),
             tables: Index::read_only(real(), &folder.join(INDEX), CACHE_BYTES)?,
         })
     }
@@ -30,8 +32,11 @@ fn read_only() -> DiskError {
 
 impl Disk for StoppedDisk {
     fn run(&self, job: Job) -> Done {
-        let Job::Read(ReadJob { regions, .. }) = job else { return Done::Failed(read_only()) };
-        Done::Read(self.files.read(&regions))
+        match job {
+            Job::Read(ReadJob { regions, .. }) => Done::Read(self.files.read(&regions)),
+            Job::OnDrive(mount, job) => self.drives.run(mount, job),
+            _ => Done::Failed(read_only()),
+        }
     }
 
     fn files(&self) -> Result<Vec<FileInfo>, DiskError> {
@@ -44,6 +49,14 @@ impl Disk for StoppedDisk {
 
     fn usage(&self) -> Usage {
         Usage::default()
+    }
+
+    fn drives(&self) -> Vec<Drive> {
+        self.drives.report()
+    }
+
+    fn watch_drive(&self, path: &str, _: bool) {
+        self.drives.watch(path);
     }
 
     fn witness(&self) -> Option<Witness> {

@@ -1,6 +1,7 @@
 //! The real disk keeps the contract of `Disk`, also when it is killed or damaged.
 
 mod damage;
+mod drives;
 mod shortages;
 
 use bytes::Bytes;
