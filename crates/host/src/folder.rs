@@ -310,7 +310,12 @@ impl Folder {
         self.stored.lock().drive_room
     }
 
+    /// A folder that has no charter yet stores it with that.
     pub fn store_drive_room(&self, drive_room: Option<DriveRoom>) -> Result<()> {
+        if self.charter().is_none() {
+            [&self.latest, &self.stored].iter().for_each(|identity| identity.lock().drive_room = drive_room);
+            return Ok(());
+        }
         self.change(|identity| Some(Identity { drive_room, ..identity.clone() }))
     }
 
