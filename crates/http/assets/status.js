@@ -44,12 +44,13 @@ function writtenPerSaved(nodes) {
 }
 
 // The worst first.
-const STATES = ["down", "stalled", "full", "slow", "draining", "recovering", "up"];
+const STATES = ["down", "stalled", "full", "degraded", "slow", "draining", "recovering", "up"];
 
-function stateOf({ up, draining, slow, metrics }, health) {
+function stateOf({ up, draining, slow, drives, metrics }, health) {
   if (!up) return "down";
   if (metrics.disk.stalled) return "stalled";
   if (metrics.disk.full) return "full";
+  if (absentDrives({ drives }).length) return "degraded";
   if (draining) return "draining";
   if (slow) return "slow";
   // In a healthy cluster, the only copies are those of planned moves.
@@ -70,6 +71,7 @@ function verdict(status) {
   }
   const apart = status.nodes.find((node) => node.up && node.metrics.apart_from);
   if (apart) return `Degraded: ${apart.name} can't reach ${apart.metrics.apart_from.join(", ")}, though other nodes can`;
+  if (status.nodes.some((node) => node.up && absentDrives(node).length)) return "Degraded: not every drive is up";
   if (status.ranges_at_risk) return `Degraded: ${of(status.ranges_at_risk)} lack a replica; all accept writes`;
   if (status.ranges_in_too_few_zones) return `Degraded: the loss of one zone would stop ${of(status.ranges_in_too_few_zones)}`;
   return "Degraded: all ranges accept writes, but not every replica is known to be caught up";
@@ -92,6 +94,14 @@ function certificate({ metrics: { front_ends: { certificate_seconds_left: left }
 
 const SLOWNESS = { disk: "its disk takes far longer than the others'", late: "it answers late", behind: "it falls behind" };
 
+const absentDrives = ({ drives = [] }) => drives.filter((drive) => drive.state !== "up");
+const driveState = (drive) => (drive.is_leaving && drive.state === "up" ? "leaving" : drive.state);
+
+function driveTrouble(node) {
+  const listed = absentDrives(node).map((drive) => `${drive.path} (${drive.state})`);
+  return node.up && listed.length && `lacks ${listed.join(", ")}, and oncekv status says what to do`;
+}
+
 const TROUBLES = [
   (node) => !node.up && `has been unreachable for ${time(node.silent_seconds)}`,
   (node) => node.state === "stalled" && "has a stalled disk",
@@ -100,6 +110,7 @@ const TROUBLES = [
   (node) => node.state === "full" && "is full",
   (node) => node.state === "draining" && `is draining, with ${count(node.replicas)} replicas left`,
   (node) => node.up && node.metrics.disk.damaged_values_total && "has found damaged values",
+  driveTrouble,
   certificate,
 ];
 
@@ -149,6 +160,21 @@ function disk({ used_bytes, metrics: { disk: { capacity_bytes: max } } }) {
   return [`${bytes(used_bytes)} of ${bytes(max)}`, gauge];
 }
 
+// For a node with drives: a row for its flash, and one for each of them.
+function devices({ name, up, drives, metrics: { disk: { tiers } } }) {
+  if (!tiers) return [];
+  const row = (device, state, live, used, max) => {
+    const gauge = element("meter", [], { max, value: used, optimum: 0 });
+    const known = up ? element("span", state, { className: state }) : "–";
+    const cells = [name, device, known, bytes(live), [`${bytes(used)} of ${bytes(max)}`, gauge]];
+    return element("tr", cells.map((cell) => element("td", cell)));
+  };
+  return [
+    row("flash", "up", tiers.flash_live_bytes, tiers.flash_used_bytes, tiers.flash_capacity_bytes),
+    ...drives.map((it) => row(it.path, driveState(it), it.live_bytes, it.used_bytes, it.capacity_bytes)),
+  ];
+}
+
 // What each column shows, and the number that it sorts by, the highest first. Ties keep the order of names.
 const COLUMNS = {
   Node: [(node) => node.name, () => 0],
@@ -179,6 +205,8 @@ function showTable(changes = {}) {
   const listed = view.all ? found : found.slice(0, MOST_ROWS);
   const row = (node) => element("tr", Object.values(COLUMNS).map(([cell]) => element("td", cell(node))));
   byId("nodes").replaceChildren(...listed.map(row));
+  byId("devices").replaceChildren(...listed.flatMap(devices));
+  byId("drives").hidden = !byId("devices").hasChildNodes();
   byId("shown").textContent = `${listed.length} of ${view.nodes.length}`;
   byId("all").hidden = listed.length === found.length;
   for (const th of byId("columns").children) th.ariaSort = th.textContent === view.sortBy ? "descending" : null;

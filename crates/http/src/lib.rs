@@ -354,6 +354,7 @@ impl Api {
         let own = &call.grant.prefix;
         status.copies = self.access.known_copies();
         status.copies.retain(|prefix, _| prefix.starts_with(own) || own.starts_with(prefix));
+        status.nodes.iter_mut().for_each(|node| node.drives = node.metrics.disk.drives().into());
         status.history.retain(|_| wants_history);
         Ok(body::json(&status))
     }

@@ -7,7 +7,7 @@ use crate::{
 };
 use futures_util::future::join;
 use oncekv_service::{ClusterStatus, Health, NodeMetrics, NodeStatus};
-use oncekv_types::Limit;
+use oncekv_types::{DriveMetrics, DriveState, Limit, Tiers};
 use prometheus::{CounterVec, Gauge, GaugeVec, IntCounter, Opts, TextEncoder, core::Collector};
 
 const VALID: &str = "our metrics have valid names";
@@ -91,6 +91,41 @@ impl Page {
         self.figure("checkpoints_total", disk.checkpoints_total, "Checkpoints of the index");
         let ended = disk.scans_ended_for_space_total.unwrap_or(0);
         self.figure("scans_ended_for_space_total", ended, "Times that scans were ended to get space back");
+        disk.tiers.as_deref().inspect(|tiers| self.tiers(tiers));
+    }
+
+    fn tiers(&self, tiers: &Tiers) {
+        self.figure("flash_capacity_bytes", tiers.flash_capacity_bytes, "The most that the node may use of its flash");
+        self.figure("flash_used_bytes", tiers.flash_used_bytes, "What its files take there");
+        self.figure("flash_live_bytes", tiers.flash_live_bytes, "Live values there");
+        self.figure("moved_bytes_total", tiers.moved_bytes_total, "Bytes moved from flash to drives");
+        self.figure("unreachable_bytes", tiers.unreachable_bytes, "Live values on drives that are away or lost");
+        // A drive that was replaced shares its path with the new one for a while, and their figures add up.
+        let each = |name: &str, figure: fn(&DriveMetrics) -> f64, help: &str| {
+            let options = Opts::new(format!("oncekv_drive_{name}"), help);
+            if name.ends_with("_total") {
+                let counter = CounterVec::new(options, &["drive"]).expect(VALID);
+                tiers.drives.iter().for_each(|drive| counter.with_label_values(&[&drive.path]).inc_by(figure(drive)));
+                self.add(counter);
+            } else {
+                let gauge = GaugeVec::new(options, &["drive"]).expect(VALID);
+                tiers.drives.iter().for_each(|drive| gauge.with_label_values(&[&drive.path]).add(figure(drive)));
+                self.add(gauge);
+            }
+        };
+        each("capacity_bytes", |drive| drive.capacity_bytes as f64, "The most that the node may use of the drive");
+        each("used_bytes", |drive| drive.used_bytes as f64, "What its files take");
+        each("live_bytes", |drive| drive.live_bytes as f64, "Live values on it");
+        each("read_bytes_total", |drive| drive.read_bytes_total as f64, "Bytes read from it");
+        each("written_bytes_total", |drive| drive.written_bytes_total as f64, "Bytes written to it");
+        each("busy_seconds_total", |drive| drive.busy_ms_total as f64 / 1e3, "Time with any operation under way");
+        each("errors_total", |drive| drive.errors_total as f64, "Jobs that have failed, in whole or in part");
+        let states = Opts::new("oncekv_drive_state", "1 for the state that the drive is in");
+        let states = GaugeVec::new(states, &["drive", "state"]).expect(VALID);
+        for (drive, state) in tiers.drives.iter().flat_map(|drive| DriveState::ALL.map(|state| (drive, state))) {
+            states.with_label_values(&[&*drive.path, state.name()]).add(u8::from(drive.state == state).into());
+        }
+        self.add(states);
     }
 }
 

@@ -145,6 +145,9 @@ pub struct NodeStatus {
     #[n(21)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub flapping: Option<bool>,
+    /// As last reported. The front end adds them, from the metrics.
+    #[cbor(skip)]
+    pub drives: Vec<oncekv_types::DriveMetrics>,
 }
 
 impl NodeStatus {

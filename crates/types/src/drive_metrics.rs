@@ -92,3 +92,32 @@ pub enum DriveProblem {
     #[n(5)]
     Failed(#[n(0)] String),
 }
+
+impl DriveState {
+    pub const ALL: [Self; 3] = [Self::Up, Self::Away, Self::Lost];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Up => "up",
+            Self::Away => "away",
+            Self::Lost => "lost",
+        }
+    }
+}
+
+impl DriveMetrics {
+    pub fn needs_operator(&self) -> bool {
+        self.problem.as_ref().is_some_and(|problem| *problem != DriveProblem::Starting)
+    }
+}
+
+impl crate::DiskMetrics {
+    pub fn drives(&self) -> &[DriveMetrics] {
+        self.tiers.as_ref().map_or(&[], |tiers| &tiers.drives)
+    }
+
+    /// Whether any is away or lost.
+    pub fn lacks_drive(&self) -> bool {
+        self.drives().iter().any(|drive| drive.state != DriveState::Up)
+    }
+}

@@ -102,6 +102,7 @@ impl Findings {
         for trouble in [apart, stalled, slow, flapping, damaged, short_of_space, certificate, wrong_clock] {
             self.each(&up, trouble);
         }
+        self.drives(&up);
         self.each(&Vec::from_iter(&status.nodes), |node| lossy(status, node));
         self.each(&up, |node| draining(status, node));
         if status.nodes.len() > 1 {
@@ -111,6 +112,15 @@ impl Findings {
         if status.health != Health::Healthy {
             self.each(&up, catching_up);
             self.each(&up, |node| retiring(status, node));
+        }
+    }
+
+    fn drives(&mut self, nodes: &[&NodeStatus]) {
+        let drives = nodes.iter().flat_map(|node| node.metrics.disk.drives().iter().map(move |drive| (node, drive)));
+        let mut found = drives.filter_map(|(node, drive)| super::drives::finding(node, drive));
+        found.by_ref().take(MOST_NODES).for_each(|(problem, step)| self.add(problem, step));
+        if let more @ 1.. = found.count() {
+            self.add(format!("  and {more} more drives, which the table lists"), None);
         }
     }
 
@@ -299,7 +309,8 @@ fn short_of_space(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
     } else {
         return None;
     };
-    Some((problem, Some("delete keys, or add nodes".into())))
+    let step = if disk.tiers.is_some() { "delete keys, or add drives or nodes" } else { "delete keys, or add nodes" };
+    Some((problem, Some(step.into())))
 }
 
 fn certificate(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
@@ -347,6 +358,7 @@ fn catching_up(node @ NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding 
             format!("{name} stands in for absent nodes in {}, and lacks their older values", counted(ranges, "range"))
         }
         (0, 0) => return None,
+        (0, _) if metrics.disk.lacks_drive() => return None,
         (0, _) if metrics.disk.damaged_values_total > 0 => return None,
         (0, values) => format!("{name} has {} still to fetch", counted(values, "value")),
         (ranges, _) => format!("{name} is catching up on {}", counted(ranges, "range")),

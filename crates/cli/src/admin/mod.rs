@@ -3,6 +3,7 @@
 mod audit;
 mod bounds;
 mod cut_off;
+mod drives;
 mod findings;
 pub mod keys;
 pub mod node;

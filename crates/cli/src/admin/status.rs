@@ -7,6 +7,7 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use oncekv_service::{ClusterStatus, Health, NodeStatus};
+use oncekv_types::DriveMetrics;
 use std::time::{Duration, Instant};
 
 /// Nodes that have just started have elected their leaders, and reported, well within this time.
@@ -42,6 +43,7 @@ fn is_unexplained(status: &ClusterStatus) -> bool {
         && status.ranges_at_risk + status.ranges_refusing_puts == 0
         && !status.has_just_refused_puts()
         && !status.depends_on_one_zone()
+        && !status.nodes.iter().any(|node| node.metrics.disk.drives().iter().any(DriveMetrics::needs_operator))
         && status.nodes.iter().all(|node| node.up)
 }
 
@@ -94,6 +96,9 @@ fn verdict(status: &ClusterStatus) -> String {
         }
         _ if status.has_expired_certificate() => format!("DEGRADED: {ranges}; a certificate has expired{short}"),
         _ if status.has_broken_link() => format!("DEGRADED: {ranges}; a link between nodes is broken{short}"),
+        _ if status.nodes.iter().any(|node| node.up && node.metrics.disk.lacks_drive()) => {
+            format!("DEGRADED: {ranges}; all accept writes, but not every drive is up{short}")
+        }
         (Health::Degraded, 0, 0) if status.depends_on_one_zone() => {
             format!("DEGRADED: {ranges}; all accept writes, but not all are spread over three zones")
         }
@@ -162,6 +167,7 @@ fn render(status: &ClusterStatus) -> String {
     let header =
         ["NODE", "STATE", "RELEASE", "REPLICAS", "LEADERS", "LIVE", "STORED", "USED", "CAPACITY", "WRITTEN/SAVED"];
     lines.push(table(header, 3, status.nodes.iter().map(|node| row(status, node))));
+    lines.extend(super::drives::render(status).map(|table| format!("\n{table}")));
     lines.join("\n")
 }
 
@@ -226,6 +232,34 @@ mod tests {
         status.nodes[1].metrics.disk.damaged_values_total = 1;
         (status.nodes[2].up, status.nodes[2].silent_seconds) = (false, 250);
         insta::assert_snapshot!(render(&status));
+    }
+
+    #[test]
+    fn each_drive_is_listed_and_one_in_trouble_comes_with_its_step() {
+        use oncekv_types::{DriveProblem::*, DriveState::*, Tiers};
+        let drive = |path: &str, state, problem| DriveMetrics {
+            path: path.into(),
+            state,
+            problem,
+            capacity_bytes: 20_000_000_000,
+            used_bytes: 800_000_000,
+            live_bytes: 700_000_000,
+            ..Default::default()
+        };
+        let drives = [
+            [drive("/hdd/1", Up, None), drive("/hdd/2", Away, Some(Failed("an operation has taken over 5 s".into())))],
+            [drive("/hdd/1", Lost, Some(Unlabelled)), DriveMetrics { is_leaving: true, ..drive("/hdd/2", Up, None) }],
+            [drive("/hdd/1", Up, None), DriveMetrics { live_bytes: 0, ..drive("/hdd/2", Away, Some(Foreign)) }],
+        ];
+        let mut status = ClusterStatus { health: Health::Degraded, ..healthy() };
+        for (node, drives) in status.nodes.iter_mut().zip(drives) {
+            let tiers = Tiers { flash_capacity_bytes: 1_000_000_000, drives: drives.into(), ..Default::default() };
+            node.metrics.disk.tiers = Some(tiers.into());
+        }
+        insta::assert_snapshot!(render(&status));
+        let many = &mut status.nodes[0].metrics.disk.tiers.as_mut().unwrap().drives;
+        many.extend(vec![drive("/hdd/3", Up, None); 40]);
+        assert!(render(&status).contains("41 drives") && !render(&status).contains("/hdd/3"));
     }
 
     #[test]

@@ -70,6 +70,7 @@ pub fn status() -> ClusterStatus {
         copies_cut_short: None,
         stand_ins: None,
         flapping: None,
+        drives: Vec::new(),
         stored_bytes: 77,
         slow: None,
         name,
