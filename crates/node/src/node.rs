@@ -155,6 +155,11 @@ impl Node {
         self.core.cx().env(|env| env.store.is_mending())
     }
 
+    /// If so, a block that the index doesn't list may be a value's last copy.
+    pub fn may_have_unlisted_values(&self) -> bool {
+        self.core.cx().env(|env| env.store.is_mending() || env.store.keeps_unlisted())
+    }
+
     pub fn index_is_short(&self) -> bool {
         self.core.cx().env(|env| env.store.index_is_short())
     }

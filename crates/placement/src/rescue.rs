@@ -7,7 +7,7 @@ use crate::{
     survivors::{self, Survivor},
 };
 use oncekv_service::{Answer, Request, Response};
-use oncekv_types::{Descriptor, Error, NodeId, NodeInfo, Route, Span, Tally};
+use oncekv_types::{Descriptor, DriveState, Error, NodeId, NodeInfo, Route, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// A node that has been away for this long may have been given up, and takes no silence to mean that it wasn't.
@@ -68,6 +68,10 @@ pub struct Plan {
     pub too_few: Option<TooFew>,
     /// The nodes that answer from folders which were written off. If there are any, it must not be carried out either.
     pub written_off: Vec<String>,
+    /// The survivors that have values on a drive which is away. Nor may it be carried out until those are back, or lost.
+    pub with_away_drives: Vec<String>,
+    /// Those that have values on a lost drive. What only such drives have is given up.
+    pub with_lost_drives: Vec<String>,
 }
 
 /// `ask` sends requests at the same time, and gives their answers in order.
@@ -103,6 +107,11 @@ pub async fn plan<E: From<String>>(
     let too_few = (to_replace > 0).then_some(TooFew { to_replace, lost });
     let was_written_off = |node| found.iter().any(|it| it.node == node && it.state.was_written_off == Some(true));
     let written_off = up.iter().filter(|name| was_written_off(NodeId::of(name))).cloned().collect();
+    let with_drives = |state| {
+        let has_one = |node| found.iter().any(|it| it.node == node && it.state.worst_drive == Some(state));
+        up.iter().filter(|name| has_one(NodeId::of(name))).cloned().collect()
+    };
+    let (with_away_drives, with_lost_drives) = (with_drives(DriveState::Away), with_drives(DriveState::Lost));
     let rescue = |range: Descriptor| {
         let remains = survivors::best_remains(&range, &found);
         let ancestor = survivors::best_ancestor(&range, &found).filter(|_| remains.is_none());
@@ -117,7 +126,8 @@ pub async fn plan<E: From<String>>(
         let kept = best.filter(|_| !lacks_values).map(|it| it.state.tally);
         Rescue { node, kept, merged, unapplied, lacks_values, range, survivors: survivors.clone() }
     };
-    Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial, too_few, written_off })
+    let rescues = stuck.into_iter().map(rescue).collect();
+    Ok(Plan { rescues, unreachable, partial, too_few, written_off, with_away_drives, with_lost_drives })
 }
 
 async fn ask_for_routes<E: From<String>>(

@@ -10,7 +10,7 @@ use crate::{
     range::{Range, SETTLING_TIME},
 };
 use oncekv_service::{ClusterStatus, Health, NodeStatus, Outage};
-use oncekv_types::{Descriptor, Key, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Role, Span, Tally};
+use oncekv_types::{Descriptor, DriveState, Key, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Role, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How long a range may be between two leaders' reports, with its majority up, before it counts as unavailable.
@@ -123,6 +123,13 @@ impl<'a> Row<'a> {
         expected == 0 || !self.status.up || counts_agree || (self.in_flux && self.node.was_steady(now))
     }
 
+    /// Even with no values on it, the node has lost its room.
+    fn has_all_drives(&self) -> bool {
+        let mut drives = self.status.metrics.disk.tiers.iter().flat_map(|tiers| &tiers.drives);
+        !self.status.up
+            || (drives.all(|drive| drive.state == DriveState::Up) && !self.node.metrics.disk.lacks_a_drive())
+    }
+
     fn takes_puts(&self) -> bool {
         !(self.status.up && self.status.metrics.disk.full)
     }
@@ -143,9 +150,11 @@ impl<'a> Census<'a> {
         // A leader can't know that a silent follower has lost its disk, but the follower's own count shows it.
         let vouched_for = !range.lagging.contains(&id) && (node.recovered || !node.lacks_replicas());
         let present = status.up && (node.recovered || (vouched_for && range.claimant.is_some()));
-        let confirmed = present && vouched_for && !node.metrics.disk.stalled;
+        // A leader never says that it lags itself.
+        let is_able = !node.metrics.disk.stalled && !node.metrics.disk.lacks_a_drive();
+        let confirmed = present && vouched_for && is_able;
         let was_sound = range.unconfirmed_since(self.now).is_some_and(|since| node.was_steady(since));
-        let excused = present && was_sound && !node.metrics.disk.stalled;
+        let excused = present && was_sound && is_able;
         Some(Replica { node: id, row, present, confirmed, sound: confirmed || excused })
     }
 
@@ -265,7 +274,7 @@ impl<'a> Census<'a> {
 
     fn finish(self) -> ClusterStatus {
         let mut status = self.status;
-        let all_whole = self.rows.iter().all(|row| row.is_whole(self.now));
+        let all_whole = self.rows.iter().all(|row| row.is_whole(self.now) && row.has_all_drives());
         status.nodes = self.rows.into_iter().map(|row| row.status).collect();
         let puts_taken = status.ranges_refusing_puts + status.ranges_with_lost_outcomes() == 0
             && !status.has_just_refused_puts()

@@ -116,6 +116,7 @@ mod tests {
             tally: Tally::default(),
             applied: None,
             unapplied: None,
+            worst_drive: None,
         };
         Survivor { node: NodeId(node), state }
     }

@@ -469,6 +469,10 @@ pub struct ReplicaState {
     #[n(6)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unapplied: Option<Vec<Span>>,
+    /// Format 7. Set while its node has values on a drive that is not up.
+    #[n(7)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worst_drive: Option<oncekv_types::DriveState>,
 }
 
 pub type Answer = Result<Response, Error>;

@@ -1,6 +1,6 @@
 //! The figures of one node's disk. They are here, and not with the node's other metrics, because storage fills them in.
 
-use crate::MAX_VALUE_BYTES;
+use crate::{DriveState, MAX_VALUE_BYTES};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,18 @@ pub struct DiskMetrics {
 }
 
 impl DiskMetrics {
+    /// Whether it has values on a drive that can't give them. Its node is then no whole copy of any range.
+    pub fn lacks_a_drive(&self) -> bool {
+        self.tiers.as_ref().is_some_and(|tiers| tiers.unreachable_bytes > 0)
+    }
+
+    /// If so: `Away` while any such drive is waited for, and otherwise `Lost`.
+    pub fn worst_drive(&self) -> Option<DriveState> {
+        let mut drives = self.tiers.iter().flat_map(|tiers| &tiers.drives);
+        let waits = drives.any(|drive| drive.state == DriveState::Away && drive.live_bytes > 0);
+        self.lacks_a_drive().then_some(if waits { DriveState::Away } else { DriveState::Lost })
+    }
+
     /// Whether it is full, or so nearly that the larger puts don't fit.
     pub fn refuses_puts(&self) -> bool {
         self.full || self.available_bytes < (self.capacity_bytes / 32).min(MAX_VALUE_BYTES as u64)

@@ -66,7 +66,7 @@ pub enum Op {
     /// `ReadState`: the callee's part in confirming a read.
     #[n(3)]
     ReadState(#[n(0)] RangeId),
-    /// `Values`, each `None` unless it is the key's current version at the callee, and intact.
+    /// `Values`, each `None` unless it is the key's current version at the callee, and intact. Or `ValuesAtHand`.
     #[n(4)]
     Fetch(#[n(0)] Vec<(Key, Version)>),
     /// `Part`. Takes a snapshot of all that the callee leads within the span, and puts off those ranges' commits.
@@ -377,6 +377,9 @@ pub enum Reply {
     ReadState(#[n(0)] ReadState),
     #[n(2)]
     Values(#[n(0)] Vec<Option<Value>>),
+    /// Format 7. The same, but that some of the others are on a drive that can't be read just now.
+    #[n(190)]
+    ValuesAtHand(#[n(0)] Vec<Option<Value>>),
     #[n(120)]
     Encoded {
         #[n(0)]

@@ -380,7 +380,7 @@ macro_rules! values {
                     values.collect()
                 }
                 Reply::Encoded { blob, .. } => vec![blob],
-                Reply::Values(values) => values.$iter().flatten().collect(),
+                Reply::Values(values) | Reply::ValuesAtHand(values) => values.$iter().flatten().collect(),
                 _ => Vec::new(),
             },
             _ => Vec::new(),

@@ -57,6 +57,9 @@ struct Plan {
     steps: Vec<Step>,
     /// If so, the ranges that the asked node does not know of are not in this plan.
     partial: bool,
+    /// The survivors whose lost drives are given up.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    with_lost_drives: Vec<String>,
     /// It is no part of the code, since a survivor may yet learn that some have committed.
     #[serde(skip)]
     unapplied: Vec<Unapplied>,
@@ -146,6 +149,12 @@ impl Plan {
                  cluster, delete the file `was-written-off` in it, and restart it",
                 plan.written_off.join(", ")
             );
+            ensure!(
+                plan.with_away_drives.is_empty(),
+                "a drive of {} is away, and may have the last copies of values. Bring it back, and preview `oncekv recover` \
+                 again. To give it up instead, replace it, or wait until `repair.after` has passed",
+                plan.with_away_drives.join(", ")
+            );
             cut_off::ensure_stopped(cluster, &plan.unreachable).await?;
         }
         if let Some(TooFew { to_replace, lost }) = plan.too_few.filter(|_| !plan.rescues.is_empty()) {
@@ -173,7 +182,13 @@ impl Plan {
         };
         let unapplied = plan.rescues.iter().flat_map(|rescue| &rescue.unapplied).map(Unapplied::of).collect();
         let steps = plan.rescues.into_iter().map(step).collect();
-        Ok(Self { unreachable: plan.unreachable, steps, partial: plan.partial, unapplied })
+        Ok(Self {
+            unreachable: plan.unreachable,
+            steps,
+            partial: plan.partial,
+            with_lost_drives: plan.with_lost_drives,
+            unapplied,
+        })
     }
 
     fn keys_to_check(&self) -> impl Iterator<Item = String> {
@@ -224,6 +239,12 @@ impl Plan {
                  still on disk, and will be written over. To copy them out first, stop the node and run `oncekv inspect DIR --save-lost FOLDER`."
                     .into(),
             );
+        }
+        if !self.with_lost_drives.is_empty() {
+            lines.push(format!(
+                "A DRIVE OF {} IS LOST: keys whose values only it has will be removed. If it can be brought back, do that first.",
+                self.with_lost_drives.join(", ")
+            ));
         }
         if self.partial {
             lines.push("The asked node does not know all members, so more lost ranges may show afterwards.".into());

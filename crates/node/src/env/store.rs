@@ -1,7 +1,7 @@
 //! The store, as the layers above `replicas` have it: they read, pin and repair, but change no key and no log.
 
 use oncekv_storage::{
-    Claim, Duty, Finished, Located, LookedUp, PinId, Reading, Record, Result, Room, Store, View,
+    Claim, DrivePolicy, Duty, Finished, Located, LookedUp, PinId, Reading, Record, Result, Room, Store, View,
     disk::{Done, Job, JobId, Work},
 };
 use oncekv_types::{Blob, Key, LogIndex, Moment, RangeId, Span, Value, Version};
@@ -30,6 +30,16 @@ impl StoreHandle {
 
     pub fn writable(&mut self, _: Custody) -> &mut Store {
         &mut self.0
+    }
+
+    /// Whether this node may be unable to give a value of the span, and so is no whole copy of it. The index doesn't say which
+    /// keys have values on a drive, so one that is away counts against all.
+    pub fn lacks_values_in(&self, span: &Span) -> Result<bool> {
+        Ok(self.unreachable_bytes() > 0 || !self.needing_repair(span, 1)?.is_empty())
+    }
+
+    pub fn set_drive_policy(&mut self, policy: DrivePolicy) {
+        self.0.set_drive_policy(policy);
     }
 
     pub fn tick(&mut self, now: Moment, unix_ms: u64, tidy: bool) -> Result<()> {

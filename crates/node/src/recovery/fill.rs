@@ -3,7 +3,7 @@
 //! Its leader then counts it as a copy, so a fill ends only after a checkpoint. It leaves a value missing only if that has met
 //! damage: every member that answers lacks it, and at most one doesn't answer. That one may have it, and so stays a member.
 
-use super::repair::{Stored, ValueRepair};
+use super::repair::{Offer, Stored, ValueRepair};
 use crate::{
     cx::Cx,
     replicas::{Replica, Replicas, copies},
@@ -99,7 +99,11 @@ impl Fills {
         lenders.sort_by_key(|&node| Some(node) != leader);
         for &lender in &lenders {
             let (mut came, still_wanted) = (BTreeSet::new(), || self.descriptor(fill).map(drop));
-            let note = |blob: &Located| _ = came.insert((blob.key.clone(), blob.version));
+            let note = |blob: &Located, offer| {
+                if offer == Offer::Given {
+                    came.insert((blob.key.clone(), blob.version));
+                }
+            };
             match survive(self.repair.copy_noting(lender, wanted.clone(), still_wanted, note).await)? {
                 Some(Stored::All) => asked.push(lender),
                 Some(Stored::NotAll) => return self.rest().await,

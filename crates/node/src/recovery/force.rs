@@ -200,8 +200,10 @@ async fn borrow_missing(
         let mut missing = cx.env(|env| replicas::force::missing_blobs(env, lost, remains))?;
         missing.retain(|blob| asked.insert(blob.version));
         if missing.is_empty() {
-            return Ok(());
+            let awaits_drive = cx.env(|env| env.store.away_bytes() > 0) && !Span::system().covers(&lost.span);
+            return if awaits_drive { Err(Error::Unavailable.into()) } else { Ok(()) };
         }
+        remains.elsewhere.extend(repair.take_back(missing.clone()).await?);
         for &node in others {
             missing.retain(|blob| !remains.elsewhere.contains(&blob.version));
             let lent = survive(repair.borrow(node, missing.clone()).await)?.ok_or(Error::Unavailable)?;

@@ -7,6 +7,7 @@ mod force;
 pub mod judges;
 mod kin;
 mod log_claims;
+mod mend;
 mod moved;
 mod old_keys;
 mod older_values;

@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 
 /// Those with a leader too, so that no old copy is forced over keys that another range still serves.
 pub fn replica_states(replicas: &Replicas, env: &Env) -> Served<Response> {
+    let worst_drive = env.store.metrics().worst_drive();
     let state = |replica: &Replica| {
         Ok(ReplicaState {
             range: replica.range().clone(),
@@ -26,6 +27,7 @@ pub fn replica_states(replicas: &Replicas, env: &Env) -> Served<Response> {
             whole: replica.is_complete(),
             tally: tally_after_log(replica, env.store.view())?,
             was_written_off: env.settings.was_written_off.then_some(true),
+            worst_drive,
             unapplied: Some(unapplied(replica.group())),
         })
     };

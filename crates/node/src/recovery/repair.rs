@@ -1,4 +1,4 @@
-//! Gets single values from peers: for a read that met damage, for catch-up, and to repair what the scrub found.
+//! Gets single values from peers: for a read that met damage or an absent drive, for catch-up, and to [mend](super::mend) the disk.
 //!
 //! A version's bytes never change, and each is checked against its fingerprint, so any node that has them will do.
 
@@ -14,12 +14,12 @@ use crate::{
 };
 use oncekv_replication::Surroundings;
 use oncekv_service::Response;
-use oncekv_storage::{Duty, Located, Result, Room, Store};
-use oncekv_types::{Generation, Key, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version};
+use oncekv_storage::{DrivePolicy, Duty, Located, Result, Room, Store};
+use oncekv_types::{Format, Generation, Key, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
+use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
@@ -29,11 +29,9 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// The pace that is first allowed for. Several copies may share one link.
 const LEAST_BYTES_PER_S: u64 = 256 << 10;
 const MOST_DOUBLINGS: u32 = 8;
-/// After each chunk that was fetched only to see that it can be.
-const REST_WITHOUT_ROOM: Duration = Duration::from_secs(1);
 
 pub struct ValueRepair {
-    cx: Cx,
+    pub(super) cx: Cx,
     state: Shared<State>,
     pub old_keys: OldKeys,
 }
@@ -43,6 +41,14 @@ pub struct ValueRepair {
 pub(super) enum Stored {
     All,
     NotAll,
+}
+
+/// What a lender says of a blob, unless it lacks it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Offer {
+    Given,
+    /// It may be on a drive that is away, or too busy.
+    Perhaps,
 }
 
 #[derive(Default)]
@@ -71,8 +77,11 @@ impl ValueRepair {
         let is_behind = replicas.iter().any(|it| !it.is_complete() && !is_learner(it));
         let lacks_copy = |it: &Replica| it.range().voters().filter(|&node| env.peers.is_up(node)).count() < REPLICAS;
         let is_repairing =
-            replicas.iter().any(|it| it.group().is_standing_in() || (!it.is_complete() && lacks_copy(it)));
+            replicas.iter().any(|it| it.group().is_standing_in() || (!it.is_complete() && lacks_copy(it)))
+                || env.store.unreachable_bytes() > env.store.away_bytes();
         env.peers.set_behind(is_behind);
+        let is_allowed = env.formats.active() >= Format::SEVENTH;
+        env.store.set_drive_policy(DrivePolicy { is_allowed, lost_after: Some(env.settings.repair_after) });
         env.store.set_duty(Duty { leads, is_behind, is_repairing, hurry });
     }
 
@@ -89,7 +98,7 @@ impl ValueRepair {
             });
             // What a stand-in has fetched may not be durable yet.
             let stands_in = replicas.owner(&span.start).is_some_and(|owner| owner.group().is_standing_in());
-            let has_all = current && !stands_in && env.store.needing_repair(span, 1)?.is_empty();
+            let has_all = current && !stands_in && !env.store.lacks_values_in(span)?;
             let elsewhere = has_all.then(|| old_keys::lacking(replicas, env)).transpose()?;
             if elsewhere.as_ref().is_some_and(BTreeSet::is_empty) {
                 return Ok(Reply::Client(Response::Done));
@@ -117,10 +126,13 @@ impl ValueRepair {
                 .await??;
             found = look()?;
         }
-        let held = Vec::from_iter(found.iter().map(Option::is_some));
-        let reading = self.cx.env(|env| env.store.read(found.into_iter().flatten().collect()));
-        let mut values = self.cx.unless_stalled(self.cx.values(reading)).await?.into_iter();
-        Ok(Reply::Values(held.into_iter().map(|held| held.then(|| values.next().flatten()).flatten()).collect()))
+        let reading = self.cx.env(|env| env.store.read(found.iter().flatten().cloned().collect()));
+        let mut read = self.cx.unless_stalled(self.cx.values(reading)).await?.into_iter();
+        let values = Vec::from_iter(found.iter().map(|blob| blob.as_ref().and_then(|_| read.next().flatten())));
+        // One that has just proved damaged is marked now, so the next answer says that it lacks that.
+        let may_return = |blob: &Located| blob.is_on_drive() && !blob.needs_repair();
+        let is_partial = found.iter().zip(&values).any(|(blob, value)| value.is_none() && blob.iter().any(may_return));
+        Ok(if is_partial { Reply::ValuesAtHand(values) } else { Reply::Values(values) })
     }
 
     fn locate(&self, replicas: &Replicas, store: &Store, key: &Key, name: Version) -> Result<Option<Located>> {
@@ -147,7 +159,12 @@ impl ValueRepair {
         let reading = self.cx.env(|env| env.store.read(wanted.clone()));
         let mut values = self.cx.values(reading).await;
         let Some(first_gap) = values.iter().position(Option::is_none) else { return Ok(values) };
-        for node in self.lenders(&wanted[first_gap].key) {
+        let mut lenders = self.lenders(&wanted[first_gap].key);
+        // A drive's worth of reads would keep one peer's drives busy, and leave the other's idle.
+        if wanted[first_gap].is_on_drive() && lenders.len() > 1 && self.cx.env(|env| env.rng.random()) {
+            lenders.swap(0, 1);
+        }
+        for node in lenders {
             if values.iter().any(Option::is_none) {
                 survive(self.fetch(node, &wanted, &mut values).await)?;
             }
@@ -163,13 +180,21 @@ impl ValueRepair {
         wanted: Vec<Located>,
         still_wanted: impl Fn() -> Served<()>,
     ) -> Served<Stored> {
-        self.copy_noting(from, wanted, still_wanted, |_| {}).await
+        self.copy_noting(from, wanted, still_wanted, |_, _| {}).await
     }
 
-    /// The same, from a node that may be no member. Returns the blobs that it has, whether or not they found room.
+    /// The same, from a node that may be no member. Returns the blobs that it has, whether or not they found room. Fails if
+    /// it may have more of them on a drive that is away.
     pub(super) async fn borrow(&self, from: NodeId, wanted: Vec<Located>) -> Served<Vec<Version>> {
-        let mut lent = Vec::new();
-        self.copy_noting(from, wanted, || Ok(()), |blob| lent.push(blob.version)).await?;
+        let (mut lent, mut is_partial) = (Vec::new(), false);
+        let note = |blob: &Located, offer| match offer {
+            Offer::Given => lent.push(blob.version),
+            Offer::Perhaps => is_partial = true,
+        };
+        self.copy_noting(from, wanted, || Ok(()), note).await?;
+        if is_partial {
+            return Err(Fail::Lost);
+        }
         if !lent.is_empty() {
             let until = self.cx.now() + FORMER_MEMBERS_LEND_FOR;
             self.state.with(|state| state.former_members.insert(from, until));
@@ -177,12 +202,25 @@ impl ValueRepair {
         Ok(lent)
     }
 
+    /// Stores again those that are on a drive which was lost, and has come back. Returns them, whether or not they found room.
+    pub(super) async fn take_back(&self, mut wanted: Vec<Located>) -> Served<Vec<Version>> {
+        wanted.retain(Located::is_on_drive);
+        let mut found = Vec::new();
+        while !wanted.is_empty() {
+            let chunk = self.next_chunk(&mut wanted);
+            let values = self.cx.values(self.cx.env(|env| env.store.read_uncached(chunk.clone()))).await;
+            found.extend(chunk.iter().zip(&values).filter(|(_, value)| value.is_some()).map(|(blob, _)| blob.version));
+            self.store(chunk, values).await?;
+        }
+        Ok(found)
+    }
+
     pub(super) async fn copy_noting(
         &self,
         from: NodeId,
         mut later: Vec<Located>,
         still_wanted: impl Fn() -> Served<()>,
-        mut note_arrival: impl FnMut(&Located),
+        mut note: impl FnMut(&Located, Offer),
     ) -> Served<Stored> {
         let (mut stored, mut wanted) = (Stored::All, Vec::new());
         while !wanted.is_empty() || (!later.is_empty() && stored == Stored::All) {
@@ -198,9 +236,10 @@ impl ValueRepair {
             }
             let (mut values, mut unused_bytes) = (vec![None; chunk.len()], 0);
             let copied = async {
-                self.fetch(from, &chunk, &mut values).await?;
-                let arrived = chunk.iter().zip(&values).filter(|(_, value)| value.is_some());
-                arrived.for_each(|(blob, _)| note_arrival(blob));
+                let of_the_rest = self.fetch(from, &chunk, &mut values).await?;
+                for (blob, value) in chunk.iter().zip(&values) {
+                    value.as_ref().map(|_| Offer::Given).or(of_the_rest).into_iter().for_each(|it| note(blob, it));
+                }
                 unused_bytes = bytes - values.iter().flatten().map(Value::size_bytes).sum::<u64>();
                 self.store(chunk, values).await
             };
@@ -213,47 +252,8 @@ impl ValueRepair {
         Ok(stored)
     }
 
-    pub async fn repair_forever(self: Arc<Self>) -> Served<()> {
-        loop {
-            self.cx.sleep(Duration::from_millis(500)).await;
-            let (mut from, mut unfound, mut has_repaired) = (Key::default(), 0, false);
-            while let Some(wanted) = self.cx.with(|replicas, env| next_to_repair(replicas, env, &mut from))? {
-                let (mut wanted, _for_next_round) = kin::sift(&self.cx, wanted).await?;
-                if !wanted.is_empty() {
-                    let chunk = self.next_chunk(&mut wanted);
-                    from = wanted.first().map_or(from, |rest| rest.key.clone());
-                    let values = self.read_or_fetch(chunk.clone()).await?;
-                    let found_any = values.iter().any(Option::is_some);
-                    // What a follower lacks may only have been overwritten.
-                    if self
-                        .cx
-                        .with(|replicas, _| replicas.owner(&chunk[0].key).is_some_and(|it| it.group().is_leader()))
-                    {
-                        unfound += values.iter().filter(|value| value.is_none()).count() as u64;
-                    }
-                    if !found_any {
-                        self.cx.tick().await;
-                    } else if self.cx.env(|env| env.store.has_room_for_repairs()) {
-                        has_repaired |= self.store(chunk, values).await? == Stored::All;
-                    } else {
-                        let (chunk, values): (Vec<_>, _) = self.cx.env(|env| {
-                            let needs_no_block = |it: &(Located, _)| env.store.bytes_on_disk(it.0.fingerprint) == 0;
-                            chunk.into_iter().zip(values).filter(needs_no_block).unzip()
-                        });
-                        if chunk.is_empty() || self.store(chunk, values).await? == Stored::NotAll {
-                            self.cx.sleep(REST_WITHOUT_ROOM).await;
-                        } else {
-                            has_repaired = true;
-                        }
-                    }
-                }
-            }
-            // Its leaders now hear that it lacks nothing, and may let another copy go.
-            if has_repaired {
-                self.cx.env(|env| env.store.secure_repairs());
-            }
-            self.state.with(|state| state.unfound = [state.unfound[1], unfound]);
-        }
+    pub(super) fn end_round(&self, unfound: u64) {
+        self.state.with(|state| state.unfound = [state.unfound[1], unfound]);
     }
 
     /// How many values of the ranges that it leads no node has given it, in two rounds of repair running.
@@ -290,12 +290,16 @@ impl ValueRepair {
         reply
     }
 
-    /// Fills the gaps in `values` from one node.
-    async fn fetch(&self, node: NodeId, wanted: &[Located], values: &mut [Option<Value>]) -> Served<()> {
+    /// Fills the gaps in `values` from one node, and returns what it says of those that are left.
+    async fn fetch(&self, node: NodeId, wanted: &[Located], values: &mut [Option<Value>]) -> Served<Option<Offer>> {
         let mut gaps: Vec<_> = wanted.iter().zip(values).filter(|(_, value)| value.is_none()).collect();
         let op = Op::Fetch(gaps.iter().map(|(located, _)| (located.key.clone(), located.version)).collect());
         let bytes = gaps.iter().map(|(located, _)| u64::from(located.fingerprint.size_bytes)).sum();
-        let Reply::Values(fetched) = self.ask(node, op, bytes).await? else { return Err(Fail::Lost) };
+        let (fetched, of_the_rest) = match self.ask(node, op, bytes).await? {
+            Reply::Values(fetched) => (fetched, None),
+            Reply::ValuesAtHand(fetched) => (fetched, Some(Offer::Perhaps)),
+            _ => return Err(Fail::Lost),
+        };
         for ((located, slot), value) in gaps.iter_mut().zip(fetched) {
             **slot = value.filter(|value| value.fingerprint() == located.fingerprint);
             match slot {
@@ -306,11 +310,11 @@ impl ValueRepair {
                 None => self.cx.with(|replicas, _| replicas.note_lacking(node, &located.key, located.version)),
             }
         }
-        Ok(())
+        Ok(of_the_rest)
     }
 
     /// Takes a chunk off the front. It holds all of each of its keys' values.
-    fn next_chunk(&self, wanted: &mut Vec<Located>) -> Vec<Located> {
+    pub(super) fn next_chunk(&self, wanted: &mut Vec<Located>) -> Vec<Located> {
         let mut room_bytes = self.cx.env(|env| env.store.copy_chunk_bytes(2 * env.settings.message_bytes)) as i64;
         let fits = |of_one_key: &&[Located]| {
             let fits = room_bytes > 0;
@@ -322,7 +326,7 @@ impl ValueRepair {
     }
 
     /// Stores those that came, if there is room or soon will be.
-    async fn store(&self, wanted: Vec<Located>, values: Vec<Option<Value>>) -> Served<Stored> {
+    pub(super) async fn store(&self, wanted: Vec<Located>, values: Vec<Option<Value>>) -> Served<Stored> {
         let found = wanted.into_iter().zip(values);
         let found: Vec<_> = found.filter_map(|(located, value)| Some((located.key, located.version, value?))).collect();
         let must_wait = |env: &mut Env| {
@@ -353,26 +357,4 @@ fn locate_unapplied(store: &Store, range: RangeId, key: &Key, version: Version) 
     let mut entries = store.groups().get(&range)?.entries.iter();
     let entry = entries.find(|entry| entry.value.as_ref().is_some_and(|value| value.version == version))?;
     store.locate_entry(range, entry.position.index, key, version)
-}
-
-/// Some values of one range that wait for repair, from `from` on. Moves `from` past them.
-fn next_to_repair(replicas: &Replicas, env: &Env, from: &mut Key) -> Served<Option<Vec<Located>>> {
-    let keys = env.store.needing_repair(&Span { start: from.clone(), end: Key::END }, env.settings.step_keys)?;
-    let Some(first) = keys.first() else { return Ok(None) };
-    let mut wanted = Vec::new();
-    let Some(owner) = replicas.owner(first) else {
-        *from = replicas.next_owned(first);
-        return Ok(Some(wanted));
-    };
-    *from = owner.range().span.end.clone();
-    // A catch-up or a fill fetches its own values. With no room only a leader asks, so that it knows what is unreadable.
-    let asks_for_all = env.store.has_room_for_repairs() || owner.group().is_leader();
-    if owner.is_complete() && !owner.group().is_standing_in() && (asks_for_all || !env.store.index_is_short()) {
-        for key in keys.iter().filter(|key| owner.range().span.contains(key)) {
-            let missing = env.store.view().item(key)?.into_iter().flat_map(|record| record.locate_missing(key));
-            wanted.extend(missing.filter(|blob| asks_for_all || env.store.bytes_on_disk(blob.fingerprint) == 0));
-            *from = key.successor();
-        }
-    }
-    Ok(Some(wanted))
 }

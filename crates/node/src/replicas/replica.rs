@@ -10,10 +10,10 @@ use super::{
     standing::{Standing, Title},
     watchers::Watchers,
 };
-use crate::env::{Env, Peers};
+use crate::env::{Env, Peers, StoreHandle};
 use oncekv_replication::{Group, Proposal, Surroundings};
 use oncekv_service::Order;
-use oncekv_storage::{Result, Store};
+use oncekv_storage::Result;
 use oncekv_types::{
     AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Position, Role, Route, Span, Stamp, Stamps, Term,
     Unique, Version, era,
@@ -407,9 +407,9 @@ impl Replica {
         self.merge_changed_at
     }
 
-    /// Tells its group whether some of its values wait for repair.
-    pub(super) fn note_repairs(&mut self, store: &Store) -> Result<()> {
-        let repairing = self.group.is_standing_in() || !store.needing_repair(&self.range().span, 1)?.is_empty();
+    /// Tells its group whether it lacks any of its values.
+    pub(super) fn note_repairs(&mut self, store: &StoreHandle) -> Result<()> {
+        let repairing = self.group.is_standing_in() || store.lacks_values_in(&self.range().span)?;
         self.group.set_repairing(repairing);
         Ok(())
     }

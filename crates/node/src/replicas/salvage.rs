@@ -61,7 +61,7 @@ pub(super) fn give_up_unlisted(replicas: &Replicas, env: &mut Env) {
     let needs_room = env.store.needs_room_of_unlisted();
     let has_other_copy = |replica: &Replica| match needs_room {
         true => replica.is_complete() || replica.group().has_able_leader(&env.peers),
-        false => replica.is_complete() && !env.store.is_missing_any(),
+        false => replica.is_complete() && !env.store.lacks_values(),
     };
     // The loss may have taken whole replicas, so this goes by the routes, and a gap in those may hide one.
     let mut next = Key::default();

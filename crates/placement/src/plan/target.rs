@@ -110,7 +110,9 @@ impl Planner<'_> {
             let unusable_bytes = if is_for_zone && range.id() != RangeId::SYSTEM { in_files_bytes } else { 0 };
             (spare_bytes + unusable_bytes, self.could_repair_to(node))
         } else {
-            (disk.capacity_bytes / MOVE_SPARE_PARTS, node.recovered && node.is_fit(self.now, self.settings))
+            // It would never say that its copy is whole.
+            let is_fit = node.is_fit(self.now, self.settings) && !disk.lacks_a_drive();
+            (disk.capacity_bytes / MOVE_SPARE_PARTS, node.recovered && is_fit)
         };
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.
         let padding_bytes =

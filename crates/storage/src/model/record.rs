@@ -103,6 +103,10 @@ impl Located {
         self.slot.needs_repair()
     }
 
+    pub fn is_on_drive(&self) -> bool {
+        self.place().extents().iter().any(|extent| extent.segment.is_cold())
+    }
+
     /// Where these of its bytes are on the disk. The fingerprint is still that of the whole.
     pub(crate) fn part(&self, bytes: &std::ops::Range<usize>) -> Self {
         let place = self.place().part(bytes.start as u32..bytes.end as u32);

@@ -500,6 +500,10 @@ impl Store {
         self.health.borrowed_bytes().checked_sub(self.space.available_bytes()).filter(|&bytes| bytes > 0)
     }
 
+    pub fn has_drives(&self) -> bool {
+        !self.disk.drives().is_empty()
+    }
+
     /// Whether the disk has room beyond what writes under way may need.
     pub fn has_room_for_repairs(&self) -> bool {
         self.has_blocks_for_repairs() && !self.index_is_short()

@@ -237,6 +237,7 @@ fn replies() {
             known: [(RangeId(2), oncekv_wire::Incarnations::default())].into(),
         },
         Reply::Lacking([UNIQUE].into()),
+        Reply::ValuesAtHand(vec![Some(value()), None]),
         Reply::Ruling(oncekv_wire::Ruling::Open),
         Reply::Keys(vec![key()]),
         Reply::Serial(1),
