@@ -3,7 +3,7 @@
 //! Stand-ins then make majorities, and could vote out the last holders of a value. The operator erases each node as soon
 //! as the status shows it in no range. Only at the end is one member's disk lost, so that a value with one copy too few goes too.
 
-use crate::{Cluster, Cut, Load, Shape, faults::MAX_NODES, ms, secs};
+use crate::{Cluster, Cut, Load, Shape, Trouble, drive_faults, faults::MAX_NODES, ms, secs};
 use oncekv_service::{ClusterStatus, NodeStatus, Response};
 use oncekv_types::{Error, Key, NodeId, Space, StandIn, Value};
 use oncekv_wire::{Message, Refusal, Reply};
@@ -120,6 +120,9 @@ impl Cluster {
 
     fn take_next_turn(&mut self, away: &mut Vec<usize>) {
         let node = self.dice.pick_any(self.nodes().filter(|node| !away.contains(node))).expect("two always stay");
+        if !self.bays().is_empty() && self.dice.chance(30) {
+            drive_faults::trouble(self, node, Trouble::Unmounted);
+        }
         match self.dice.within(0..10) {
             0..6 if away.len() + 2 < self.machines.len() => {
                 if self.dice.chance(90) {

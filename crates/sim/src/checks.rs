@@ -250,12 +250,12 @@ impl Cluster {
         Vec::from_iter(written.collect::<BTreeSet<_>>())
     }
 
-    fn is_short_of_space(&self) -> bool {
+    pub(crate) fn is_short_of_space(&self) -> bool {
         self.nodes().any(|node| self.machines[node].is_up() && self.metrics(node).disk.available_bytes < 64 << 10)
     }
 
     /// A cluster that is full can't make new copies. Its user reads everything once more, and then deletes it.
-    fn make_room_for_repairs(&mut self) {
+    pub(crate) fn make_room_for_repairs(&mut self) {
         let deadline = self.now + secs(20);
         while self.healthy_status().is_err() && self.now < deadline {
             self.sleep(ms(300));

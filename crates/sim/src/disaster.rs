@@ -5,7 +5,7 @@
 //! some of the disks that were given up start again, often while the survivors are silent. The lost nodes may also be
 //! started empty too early, and a survivor may go back to its disk of just after the recovery.
 
-use crate::{Cluster, Cut, Load, Media, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
+use crate::{Cluster, Cut, Load, Media, Trouble, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
 use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
 use oncekv_service::Request;
@@ -89,6 +89,7 @@ impl Cluster {
         self.check_history();
 
         self.sleep(rescue::WAIT);
+        self.hide_a_drive_from_recovery();
         let mut recovery = Recovery { agreed, ..Recovery::default() };
         self.recover_until(&mut recovery, |_| Ok(()));
         // Otherwise ranges may still be waiting as the lost nodes are replaced.
@@ -132,6 +133,17 @@ impl Cluster {
         }
         self.work_for_a_while();
         self.end_faults();
+    }
+
+    /// A survivor's drive is away for a while, during the preview or the recovery itself.
+    fn hide_a_drive_from_recovery(&mut self) {
+        if self.bays().is_empty() || self.dice.chance(30) {
+            return;
+        }
+        let (node, bay) = (self.any_node(), self.dice.within(self.bays()));
+        let (delay, time) = (self.dice.within(ms(0)..secs(10)), self.dice.spread(ms(500)..secs(8)));
+        self.after(delay, move |cluster| cluster.trouble_drive(node, bay, Some(Trouble::Unmounted)));
+        self.after(delay + time, move |cluster| cluster.trouble_drive(node, bay, None));
     }
 
     fn go_back_to(&mut self, node: usize, image: Media) {
@@ -265,6 +277,12 @@ impl Cluster {
                 }
             }
             return Err(format!("{too_few:?}"));
+        }
+        // This operator gives no drive up.
+        let lacking = [plan.with_away_drives, plan.with_lost_drives].concat();
+        if !lacking.is_empty() && !plan.rescues.is_empty() {
+            self.coverage.hit("operator: a recovery waits for a drive");
+            return Err(format!("{lacking:?} lack drives"));
         }
         recovery.named.extend(plan.rescues.iter().flat_map(|it| it.unapplied.clone()));
         for rescue in plan.rescues {

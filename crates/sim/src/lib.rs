@@ -11,11 +11,14 @@ mod causes;
 mod checks;
 mod clients;
 mod cluster;
+mod cold_values;
 mod coverage;
 mod crowding;
 mod dice;
 mod disaster;
 mod disk;
+mod drive_faults;
+mod drives;
 mod embedded;
 mod faults;
 mod front;
@@ -50,7 +53,8 @@ pub use clients::Load;
 pub use cluster::Cluster;
 pub use coverage::Coverage;
 pub use dice::{Dice, ms, secs, us};
-pub use disk::{Damage, Media};
+pub use disk::{Damage, HardDisk, Media, Trouble};
+pub use drives::Drives;
 pub use embedded::Embedded;
 pub use machine::Machine;
 pub use nemesis::Nemesis;
@@ -58,8 +62,8 @@ pub use network::{Conditions, Cut};
 pub use readers::Reader;
 pub use script::Script;
 pub use seeds::{
-    Failure, Summary, has_crowding, has_front_ends, has_lasting_fault, has_old_witness, has_recovery, has_rollbacks,
-    has_two_sites, logger, run, run_many,
+    Failure, Summary, has_crowding, has_drives, has_front_ends, has_lasting_fault, has_old_witness, has_recovery,
+    has_rollbacks, has_two_sites, logger, run, run_many,
 };
 pub use shape::Shape;
 pub use torn::run as run_index;

@@ -3,13 +3,13 @@
 use crate::{
     Cluster, Media,
     cluster::{Happening, Life},
-    disk::SimDisk,
+    disk::{Bay, SimDisk},
     ms,
     process::Process,
     secs,
 };
 use oncekv_node::{Event, MachineTime, Node, Now, Settings, Start};
-use oncekv_storage::disk::{Disk, DiskError, Job};
+use oncekv_storage::disk::{Disk, DiskError, DriveJob, Job, MountId};
 use oncekv_types::{BootId, FolderId, FolderTag, Formats, Moment, NodeId};
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -68,10 +68,15 @@ impl Machine {
 
     /// Whether a change to its disk is under way.
     pub fn is_busy(&self) -> bool {
-        self.process
-            .iter()
-            .flat_map(|process| process.jobs.values())
-            .any(|job| !matches!(job, Job::Read(_) | Job::Relink))
+        self.process.iter().any(|process| {
+            process.jobs.values().any(|job| !matches!(job, Job::Read(_) | Job::Relink))
+                || process.drive_jobs.values().any(|(_, job)| !matches!(job, DriveJob::Read { .. }))
+        })
+    }
+
+    pub fn is_writing_to_a_drive(&self) -> bool {
+        let mut jobs = self.process.iter().flat_map(|process| process.drive_jobs.values());
+        jobs.any(|(_, job)| matches!(job, DriveJob::Append(_)))
     }
 
     pub fn cap_disk(&mut self, bytes_per_s: Option<u64>) {
@@ -110,6 +115,14 @@ impl Machine {
         self.disk.media()
     }
 
+    pub fn bays(&self) -> std::sync::MutexGuard<'_, Vec<Bay>> {
+        self.disk.bays()
+    }
+
+    pub(crate) fn bay_of(&self, mount: MountId) -> Option<usize> {
+        self.bays().iter().position(|bay| bay.mount == Ok(mount))
+    }
+
     pub(crate) fn clocks(&self, now: Duration, since_start: Duration) -> Now {
         let unix_ms = (UNIX_MS + now.as_millis() as u64).saturating_add_signed(self.wall_skew_ms);
         Now { moment: Moment(since_start), unix_ms }
@@ -120,9 +133,12 @@ impl Cluster {
     pub(crate) fn add_machine(&mut self) -> usize {
         let node = self.machines.len();
         let settings = self.shape.settings(node);
+        let bays = self.bays().map(|_| Bay::new(self.shape.drives.capacity_bytes)).collect();
+        let mut media = Media::new(settings.storage.capacity_bytes);
+        (media.id, media.lineage, media.drives) = (node as u64, node as u64, self.blank_drives());
         self.machines.push(Machine {
             id: settings.info.id(),
-            disk: SimDisk::new(Media::new(settings.storage.capacity_bytes)),
+            disk: SimDisk::new(media, bays),
             disk_time: self.shape.disk_time.clone(),
             disk_bytes_per_s: None,
             disk_busy_until: Duration::ZERO,
@@ -144,7 +160,6 @@ impl Cluster {
             process: None,
             settings,
         });
-        self.machines[node].media().id = node as u64;
         self.machines[node].name_folder();
         self.network.add_node(&self.shape.conditions);
         node
@@ -207,6 +222,7 @@ impl Cluster {
         let machine = &mut self.machines[node];
         machine.name_folder();
         machine.forget_past_faults();
+        machine.bays().iter_mut().for_each(Bay::reopen);
         let fuse = machine.fuse.take();
         (machine.powered, machine.forgotten) = (true, false);
         machine.disk.set_fuse(fuse);
@@ -315,6 +331,7 @@ impl Cluster {
             machine.media().interrupt(&mut self.dice, job);
         }
         machine.media().end_process();
+        self.abandon_drive_jobs(node, process.drive_jobs.into_values());
         process.unread.into_iter().for_each(|packet| self.drain(&packet));
         self.end_front_ends(node);
         self.abandon_calls(node);
@@ -334,6 +351,7 @@ impl Cluster {
         self.machines[node].powered = false;
         self.kill(node);
         self.machines[node].media().lose_power(&mut self.dice);
+        self.machines[node].bays().iter_mut().for_each(|bay| bay.stuck.clear());
         self.machines[node].disk.drop_witness();
         self.machines[node].booted_at = self.now;
     }
@@ -409,7 +427,7 @@ impl Cluster {
         }
     }
 
-    /// Kills the node, and gives it another disk: an old image, or an empty one. The machine keeps its witnesses.
+    /// Kills the node, and gives it another disk with its drives: an old image, or an empty one. The machine keeps its witnesses.
     /// Returns the disk that it had.
     pub fn swap_disk(&mut self, node: usize, image: Option<Media>) -> Media {
         tracing::info!("give n{node} an {} disk", if image.is_some() { "old" } else { "empty" });
@@ -417,12 +435,14 @@ impl Cluster {
         let (old, mut new) = (self.image(node), image.unwrap_or_else(|| self.empty_disk()));
         new.room_bytes = old.room_bytes;
         *self.machines[node].media() = new;
+        self.machines[node].bays().iter_mut().for_each(|bay| bay.stuck.clear());
         old
     }
 
     fn empty_disk(&mut self) -> Media {
         let mut media = Media::default();
         media.id = self.dice.within(1..u64::MAX);
+        (media.lineage, media.drives) = (media.id, self.blank_drives());
         media
     }
 

@@ -2,8 +2,8 @@
 
 use clap::Parser;
 use oncekv_sim::{
-    has_crowding, has_front_ends, has_lasting_fault, has_old_witness, has_recovery, has_rollbacks, has_two_sites,
-    logger, run_many, secs,
+    has_crowding, has_drives, has_front_ends, has_lasting_fault, has_old_witness, has_recovery, has_rollbacks,
+    has_two_sites, logger, run_many, secs,
 };
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
@@ -40,6 +40,9 @@ struct Options {
     /// Of those, run only the ones with a mirror between two sites
     #[arg(long)]
     sites: bool,
+    /// Of those, run only the ones whose nodes have drives
+    #[arg(long)]
+    drives: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -66,6 +69,7 @@ fn main() -> ExitCode {
         (options.first..options.first.saturating_add(options.seeds))
             .filter(|&seed| !options.front_ends || has_front_ends(seed))
             .filter(|&seed| !options.sites || has_two_sites(seed))
+            .filter(|&seed| !options.drives || has_drives(seed))
             .filter(|&seed| !options.crowding || has_crowding(seed))
             .filter(|&seed| !options.recoveries || has_recovery(seed))
             .filter(|&seed| !options.rollbacks || has_rollbacks(seed))

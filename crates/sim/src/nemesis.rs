@@ -4,7 +4,7 @@
 //! until the cluster has shown that it is whole again.
 
 use crate::{
-    Cluster, Damage, Load, Media, absence,
+    Cluster, Damage, HardDisk, Load, Media, Trouble, absence, drive_faults,
     faults::{self, crash, later, revive_later},
     ms, secs,
 };
@@ -44,10 +44,26 @@ const FAULTS: [(&str, u32, Fault); 27] = [
     ("fault: burst of load", 4, |_, cluster, node| faults::burst(cluster, node)),
 ];
 
+/// More, for nodes that have drives.
+const DRIVE_FAULTS: [(&str, u32, Fault); 12] = [
+    ("fault: a drive hangs", 5, |_, cluster, node| drive_faults::trouble(cluster, node, Trouble::Hangs)),
+    ("fault: a drive fails", 3, |_, cluster, node| drive_faults::trouble(cluster, node, Trouble::Fails)),
+    ("fault: a drive is unmounted", 3, |_, cluster, node| drive_faults::trouble(cluster, node, Trouble::Unmounted)),
+    ("fault: a drive is busy", 1, |_, cluster, node| drive_faults::trouble(cluster, node, Trouble::Busy)),
+    ("fault: a drive fills up", 2, |_, cluster, node| drive_faults::fill(cluster, node)),
+    ("fault: drives exchange paths", 2, |_, cluster, node| drive_faults::exchange(cluster, node)),
+    ("fault: a drive is taken off the list", 2, |_, cluster, node| drive_faults::take_off_list(cluster, node)),
+    ("fault: a drive is swapped", 3, Nemesis::swap_drive),
+    ("fault: a drive comes back old", 3, Nemesis::roll_drive_back),
+    ("fault: a swapped drive returns", 1, Nemesis::put_drive_back),
+    ("fault: empty flash beside its drives", 2, |it, cluster, node| it.swap_flash(cluster, node, false)),
+    ("fault: old flash beside its drives", 3, |it, cluster, node| it.swap_flash(cluster, node, true)),
+];
+
 /// The faults of a run in which one disk decays all the time, so that values often have only one intact copy.
 /// The first set gets members replaced, and the second leaves entries uncommitted.
 const BESIDE_DECAY: [&[&str]; 2] = [
-    &["kill", "pause", "partition", "full file system", "join", "drain", "burst of load"],
+    &["kill", "pause", "partition", "full file system", "join", "drain", "burst of load", "a drive hangs"],
     &["kill", "kill all", "power cut", "power cut of several", "partition", "bad links", "broken connections"],
 ];
 
@@ -59,6 +75,8 @@ pub struct Nemesis {
     images: BTreeMap<usize, Media>,
     /// The disk that was last taken out of each machine.
     removed: BTreeMap<usize, Media>,
+    /// The same for drives.
+    removed_drives: BTreeMap<usize, HardDisk>,
     routes: BTreeMap<RangeId, Route>,
 }
 
@@ -128,6 +146,34 @@ impl Nemesis {
             cluster.cut_power(node);
         }
         cluster.swap_disk(node, Some(image));
+        revive_later(cluster, node);
+    }
+
+    fn swap_drive(&mut self, cluster: &mut Cluster, node: usize) {
+        let Some(node) = self.choose_victim(cluster, node) else { return };
+        let (bay, blank) = (cluster.dice.within(cluster.bays()), cluster.blank_drive());
+        self.removed_drives.insert(node, drive_faults::replace(cluster, node, bay, blank));
+    }
+
+    fn put_drive_back(&mut self, cluster: &mut Cluster, node: usize) {
+        let wanted = cluster.dice.pick_any(self.removed_drives.keys().copied()).unwrap_or(node);
+        let Some(node) = self.choose_victim(cluster, wanted) else { return };
+        let Some(drive) = self.removed_drives.remove(&node) else { return };
+        let bay = cluster.dice.within(cluster.bays());
+        self.removed_drives.insert(node, drive_faults::replace(cluster, node, bay, drive));
+    }
+
+    fn roll_drive_back(&mut self, cluster: &mut Cluster, node: usize) {
+        let Some(node) = self.choose_victim(cluster, node) else { return };
+        let Some(image) = self.images.get(&node) else { return };
+        let bay = cluster.dice.within(cluster.bays());
+        drive_faults::replace(cluster, node, bay, image.drives[bay].clone());
+    }
+
+    fn swap_flash(&mut self, cluster: &mut Cluster, node: usize, is_old: bool) {
+        let Some(node) = self.choose_victim(cluster, node) else { return };
+        let removed = cluster.swap_disk(node, self.images.get(&node).filter(|_| is_old).cloned());
+        cluster.machines[node].media().meet_drives(removed.drives);
         revive_later(cluster, node);
     }
 
@@ -237,7 +283,8 @@ impl Nemesis {
     pub fn rampage(&mut self, cluster: &mut Cluster) {
         let percent = cluster.dice.pick(&[20, 50, 100]);
         let beside_decay = self.decays.then(|| cluster.dice.pick(&BESIDE_DECAY));
-        let chosen = FAULTS.iter().filter(|fault| match beside_decay {
+        let for_drives = DRIVE_FAULTS.iter().filter(|_| cluster.shape.drives.count > 0);
+        let chosen = FAULTS.iter().chain(for_drives).filter(|fault| match beside_decay {
             Some(names) => names.iter().any(|name| fault.0.ends_with(name)),
             None => fault.0.ends_with("load") || cluster.dice.chance(percent),
         });
@@ -323,7 +370,8 @@ impl Cluster {
             (machine.fail_next_sync, machine.fuse) = (false, None);
             machine.restore_room();
             machine.cap_disk(None);
-            if machine.is_in_service() {
+            self.end_drive_troubles(node);
+            if self.machines[node].is_in_service() {
                 self.start(node);
             }
         }

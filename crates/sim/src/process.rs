@@ -8,7 +8,7 @@ use crate::{
 };
 use oncekv_node::{Effect, Event, Footing, Node, Now, TICK};
 use oncekv_storage::{
-    disk::{DiskError, Done, Job, JobId},
+    disk::{DiskError, Done, DriveJob, Job, JobId, MountId},
     rows_visited,
 };
 use oncekv_types::{BootId, Moment, NodeId, NodeInfo};
@@ -41,6 +41,7 @@ pub(crate) struct Process {
     alarm: Moment,
     /// Those that the disk has not performed yet.
     pub jobs: BTreeMap<JobId, Job>,
+    pub drive_jobs: BTreeMap<JobId, (MountId, DriveJob)>,
     /// The machine that it takes each node to be on.
     addresses: BTreeMap<NodeId, usize>,
     /// The processes that it has let in.
@@ -65,6 +66,7 @@ impl Process {
             waking: false,
             alarm: Moment::default(),
             jobs: BTreeMap::new(),
+            drive_jobs: BTreeMap::new(),
             addresses: BTreeMap::new(),
             callers: BTreeMap::new(),
         }
@@ -125,6 +127,7 @@ impl Cluster {
         let now = self.now;
         let Some(process) = self.process(life) else { return };
         let next = process.paused_until.max(now + TICK * 1000 / process.pace_permille);
+        self.watch_drives(life.node);
         self.tell(life, Event::Tick);
         self.plan(next, Happening::Tick(life));
     }
@@ -235,8 +238,10 @@ impl Cluster {
                 let address = process.addresses.get(&to).copied();
                 let (known, to) = (address.is_some(), address.unwrap_or_else(|| self.number(to)));
                 assert_ne!(to, life.node, "contract: a node sent itself {message:?}");
+                self.check_claim(life.node, &message);
                 self.send(life, self.reached_as(life.node, to), message, known);
             }
+            Effect::Disk { id, job: Job::OnDrive(mount, job) } => self.begin_on_drive(life, id, mount, job),
             Effect::Disk { id, job } => {
                 let job = job.hashed();
                 let commits = |job: &Job| matches!(job, Job::Commit(_));

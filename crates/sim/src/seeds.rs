@@ -88,6 +88,16 @@ pub fn has_lasting_fault(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == LASTING_FAULT
 }
 
+/// Whether its nodes have drives.
+pub fn has_drives(seed: u64) -> bool {
+    dice_for_drives(seed).chance(50)
+}
+
+/// They are apart from the others, so that nothing else of a run's shape depends on its drives.
+fn dice_for_drives(seed: u64) -> Dice {
+    Dice::new(!seed)
+}
+
 /// Every fourth thousand runs as a cluster does whose upgrade is not finished.
 fn is_in_oldest_format(seed: u64) -> bool {
     seed / 1000 % 4 == 3
@@ -140,6 +150,9 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         if kind == CROWDING {
             shape.suit_crowding(&mut dice);
         }
+        if has_drives(seed) {
+            shape.draw_drives(&mut dice_for_drives(seed).fork());
+        }
         shape.finds_namesakes = seed.is_multiple_of(2);
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
@@ -156,7 +169,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             0 | 1 => cluster.suffer_outages(),
             2 if loses_indexes => cluster.suffer_index_losses(),
             2 => cluster.suffer_disaster(),
-            3 | 4 => Nemesis::with_decay().rampage(&mut cluster),
+            3 | 4 => cluster.beside_cold_values(|cluster| Nemesis::with_decay().rampage(cluster)),
             5 if has_old_witness(seed) => cluster.suffer_an_old_witness(),
             5 if dice.chance(50) => cluster.suffer_replacements_in_turn(),
             5 => cluster.suffer_successions(),
@@ -171,7 +184,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
                 if kind.is_multiple_of(2) {
                     cluster.draw_upgrade();
                 }
-                Nemesis::default().rampage(&mut cluster);
+                cluster.beside_cold_values(|cluster| Nemesis::default().rampage(cluster));
             }
         }
         cluster.finish();

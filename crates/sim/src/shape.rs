@@ -1,6 +1,6 @@
 //! What a cluster looks like before anything happens to it.
 
-use crate::{Conditions, Dice, ms, secs, us};
+use crate::{Conditions, Dice, Drives, ms, secs, us};
 use oncekv_node::Settings;
 
 use oncekv_types::NodeInfo;
@@ -23,6 +23,7 @@ pub struct Shape {
     pub sizes: Vec<u64>,
     pub conditions: Conditions,
     pub disk_time: Range<Duration>,
+    pub drives: Drives,
     /// The longest that a process takes to notice an event.
     pub scheduling_time: Duration,
     /// For a random run: how many keys its clients use, and how long its faults go on.
@@ -46,6 +47,7 @@ impl Default for Shape {
             sizes: Vec::new(),
             conditions: Conditions::default(),
             disk_time: us(200)..ms(4),
+            drives: Drives::default(),
             scheduling_time: us(100),
             keys: 48,
             text_percent: 0,
@@ -136,6 +138,7 @@ impl Shape {
             sizes: Vec::new(),
             conditions: Conditions { delay: us(50)..dice.pick(&[us(400), ms(4), ms(25)]), ..Conditions::default() },
             disk_time: us(100)..dice.pick(&[ms(1), ms(12), ms(50)]),
+            drives: Drives::default(),
             scheduling_time: dice.pick(&[us(50), ms(2)]),
             text_percent: dice.pick(&[0, 50, 95]),
             keys: dice.pick(&[8, 24, 48, 96]),

@@ -17,7 +17,7 @@ enum Way {
 /// What is left of the predecessor.
 enum Predecessor {
     /// Its disk, outside the machine that the successor runs on.
-    Disk(Media),
+    Disk(Box<Media>),
     /// Its machine, stopped or only cut off.
     Machine(usize),
 }
@@ -125,7 +125,7 @@ impl Cluster {
         for (successor, predecessor) in replaced {
             match predecessor {
                 Predecessor::Disk(disk) => {
-                    taken_out.push((successor, self.swap_disk(successor, Some(disk))));
+                    taken_out.push((successor, self.swap_disk(successor, Some(*disk))));
                     self.start(successor);
                 }
                 Predecessor::Machine(machine) => self.start(machine),
@@ -156,7 +156,7 @@ impl Cluster {
         match way {
             Way::BareMount => {
                 self.coverage.hit("succession: a start on a bare mount point");
-                (node, Predecessor::Disk(self.swap_disk(node, None)))
+                (node, Predecessor::Disk(self.swap_disk(node, None).into()))
             }
             Way::Copy => {
                 self.coverage.hit("succession: a folder copied to another machine");
@@ -177,7 +177,7 @@ impl Cluster {
     fn bring_back(&mut self, predecessor: Predecessor, successor: usize) {
         match predecessor {
             Predecessor::Disk(disk) => {
-                self.swap_disk(successor, Some(disk));
+                self.swap_disk(successor, Some(*disk));
                 self.start(successor);
             }
             Predecessor::Machine(machine) => {

@@ -1,7 +1,7 @@
 //! What crashes and decay do to a disk.
 
 use super::{
-    Media,
+    HardDisk, Media,
     media::{BLOCK, Block, File, pieces},
 };
 use crate::Dice;
@@ -64,6 +64,15 @@ fn flip(dice: &mut Dice, bytes: &mut Bytes) {
     *bytes = flipped.into();
 }
 
+fn flip_some(dice: &mut Dice, file: &mut File) {
+    let percent = dice.pick(&[10, 30, 100]);
+    for bytes in file.blocks.iter_mut().flatten().filter(|bytes| !bytes.is_empty()) {
+        if dice.chance(percent) {
+            flip(dice, bytes);
+        }
+    }
+}
+
 impl Media {
     /// Does none, some or all of a job, and syncs none of its writes.
     pub fn interrupt(&mut self, dice: &mut Dice, job: Job) {
@@ -97,7 +106,12 @@ impl Media {
     }
 
     pub fn damage(&mut self, dice: &mut Dice, damage: Damage) {
-        self.spoiled |= !damage.is_to_journal() && damage != Damage::Index;
+        let is_to_values = !damage.is_to_journal() && damage != Damage::Index;
+        if is_to_values && !self.drives.is_empty() && dice.chance(50) {
+            let bay = dice.within(0..self.drives.len());
+            return self.damage_drive(dice, bay);
+        }
+        self.spoiled |= is_to_values;
         let target = match damage.is_to_journal() {
             true => Some(FileId::Journal),
             false => dice.pick_any(self.files_of_values()),
@@ -108,14 +122,7 @@ impl Media {
             }
             (Damage::Index, _) => self.ruin_index(self.index.any_span(dice)),
             (_, None) => {}
-            (Damage::FlipValueBits | Damage::FlipJournalBit, Some(file)) => {
-                let percent = dice.pick(&[10, 30, 100]);
-                for bytes in file.blocks.iter_mut().flatten().filter(|bytes| !bytes.is_empty()) {
-                    if dice.chance(percent) {
-                        flip(dice, bytes);
-                    }
-                }
-            }
+            (Damage::FlipValueBits | Damage::FlipJournalBit, Some(file)) => flip_some(dice, file),
             (Damage::TruncateSegment | Damage::TruncateJournal, Some(file)) => {
                 file.blocks.truncate(dice.within(0..file.blocks.len().max(1)));
             }
@@ -127,9 +134,26 @@ impl Media {
         }
     }
 
+    /// Flips bits in one of the drive's files, cuts it short or removes it.
+    pub fn damage_drive(&mut self, dice: &mut Dice, bay: usize) {
+        self.has_lost_a_drive = true;
+        let files = &mut self.drives[bay].files;
+        let Some((&id, file)) = dice.pick_any(files.iter_mut()) else { return };
+        match dice.within(0..4) {
+            0 => _ = files.remove(&id),
+            1 => file.blocks.truncate(dice.within(0..file.blocks.len().max(1))),
+            _ => flip_some(dice, file),
+        }
+    }
+
     /// Makes this image a copy that took until `later`: the index and each file are from one time or the other.
     pub fn mix_with(&mut self, dice: &mut Dice, later: &Self) {
         self.spoiled = true;
+        if !self.drives.is_empty() {
+            let either = |(own, later): (&HardDisk, &HardDisk)| dice.pick(&[own, later]).clone();
+            let mixed = self.drives.iter().zip(&later.drives).map(either).collect();
+            self.meet_drives(mixed);
+        }
         for id in BTreeSet::from_iter(self.files.keys().chain(later.files.keys()).copied()) {
             if dice.chance(if id == FileId::Journal { 80 } else { 50 }) {
                 self.files.remove(&id);
@@ -180,13 +204,14 @@ impl Media {
     /// have been written again.
     pub fn may_have_harmed(&self, key: &Key) -> bool {
         let row = [b"k", key.raw()].concat();
-        self.spoiled || self.ruins.iter().any(|span| span.start <= row && row < span.end)
+        self.spoiled || self.has_lost_a_drive || self.ruins.iter().any(|span| span.start <= row && row < span.end)
     }
 
     /// Flips a bit in every copy of the value that starts with these bytes. Returns how many there were.
     pub fn damage_value(&mut self, dice: &mut Dice, value: &[u8]) -> usize {
         self.spoiled = true;
-        let blocks = self.files.values_mut().flat_map(|file| file.blocks.iter_mut().flatten());
+        let files = self.files.values_mut().chain(self.drives.iter_mut().flat_map(|drive| drive.files.values_mut()));
+        let blocks = files.flat_map(|file| file.blocks.iter_mut().flatten());
         blocks.filter(|bytes| !bytes.is_empty() && value.starts_with(bytes)).map(|bytes| flip(dice, bytes)).count()
     }
 

@@ -1,6 +1,6 @@
-//! What a disk holds, and what each job does to it. A clone is an image of the disk.
+//! What a disk holds, and what each job does to it. A clone is an image of the disk, and of the drives beside it.
 
-use super::index::Index;
+use super::{HardDisk, index::Index};
 use bytes::Bytes;
 use oncekv_storage::disk::{
     BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Job, LostSpan, ReadJob, Region, Run, Usage,
@@ -54,6 +54,16 @@ pub(super) struct Held {
 pub struct Media {
     /// Names its folder and its witness. An image has the same id, and an empty disk gets a new one.
     pub id: u64,
+    /// The id that it began with.
+    pub(crate) lineage: u64,
+    /// By their bays.
+    pub drives: Vec<HardDisk>,
+    /// A drive has been harmed, or away for long enough to count as lost.
+    pub(crate) has_lost_a_drive: bool,
+    /// It has been beside drives from a later time, or of another folder.
+    pub(crate) has_met_other_drives: bool,
+    /// Each with the id of its drive's label.
+    pub(crate) cold_files_made: BTreeSet<(u64, FileId)>,
     pub(super) files: BTreeMap<FileId, File>,
     /// Removed since the folder was last synced.
     pub(super) removed: BTreeMap<FileId, File>,
@@ -107,6 +117,17 @@ fn missing(file: FileId) -> DiskError {
     DiskError::Unreadable(format!("{file} is missing, or too short").into())
 }
 
+pub(super) fn read(files: &BTreeMap<FileId, File>, region: &Region) -> Result<Bytes, DiskError> {
+    let blocks = files.get(&region.file).and_then(|file| file.blocks.get(blocks_of(region)));
+    let mut bytes = Vec::with_capacity(region.len_bytes as usize);
+    for block in blocks.ok_or_else(|| missing(region.file))? {
+        let end = bytes.len() + BLOCK;
+        bytes.extend_from_slice(block.as_deref().unwrap_or_default());
+        bytes.resize(end, 0);
+    }
+    Ok(bytes.into())
+}
+
 impl Media {
     pub fn new(room_bytes: u64) -> Self {
         Self { room_bytes, ..Self::default() }
@@ -119,6 +140,17 @@ impl Media {
     /// Whether another program has taken some, or damage may have filled the holes in its files.
     pub(crate) fn has_lost_room(&self, capacity_bytes: u64) -> bool {
         self.room_bytes < capacity_bytes || self.spoiled
+    }
+
+    /// Whether no fault can have taken its records of the files on its drives.
+    pub(crate) fn knows_its_files(&self) -> bool {
+        self.ruins.is_empty() && !self.has_met_other_drives
+    }
+
+    /// Puts these in its drives' place, and returns those.
+    pub fn meet_drives(&mut self, drives: Vec<HardDisk>) -> Vec<HardDisk> {
+        (self.has_met_other_drives, self.has_lost_a_drive) = (true, true);
+        std::mem::replace(&mut self.drives, drives)
     }
 
     pub fn files_of_values(&self) -> Vec<FileId> {
@@ -149,7 +181,8 @@ impl Media {
                 file.blocks.iter().enumerate().chain(unsynced).find(|it| it.1.as_ref().is_some_and(has_them))?;
             Some(format!("block {at} of {id}, which {state}"))
         };
-        (self.files.iter().find_map(|file| in_file("exists", file)))
+        let mut files = self.files.iter().chain(self.drives.iter().flat_map(|drive| &drive.files));
+        (files.find_map(|file| in_file("exists", file)))
             .or_else(|| self.removed.iter().find_map(|file| in_file("has been removed", file)))
             .or_else(|| self.index.all_rows_ever().any(has_them).then(|| "the index".into()))
     }
@@ -196,7 +229,7 @@ impl Media {
         let result = match job {
             Job::Read(ReadJob { regions, .. }) => {
                 self.read_bytes += regions.iter().map(|region| region.len_bytes).sum::<u64>();
-                return Done::Read(regions.iter().map(|region| self.read(region)).collect());
+                return Done::Read(regions.iter().map(|region| read(&self.files, region)).collect());
             }
             Job::HashAndWrite(_) => return self.perform(job.hashed()),
             Job::Write(runs) => {
@@ -280,17 +313,6 @@ impl Media {
 
     fn claim(&self, bytes: u64) -> Result<(), DiskError> {
         if bytes > 0 && bytes > self.usage().free_bytes { Err(DiskError::Full) } else { Ok(()) }
-    }
-
-    fn read(&self, region: &Region) -> Result<Bytes, DiskError> {
-        let blocks = self.files.get(&region.file).and_then(|file| file.blocks.get(blocks_of(region)));
-        let mut bytes = Vec::with_capacity(region.len_bytes as usize);
-        for block in blocks.ok_or_else(|| missing(region.file))? {
-            let end = bytes.len() + BLOCK;
-            bytes.extend_from_slice(block.as_deref().unwrap_or_default());
-            bytes.resize(end, 0);
-        }
-        Ok(bytes.into())
     }
 
     fn write(&mut self, run: &Run) -> Result<(), DiskError> {

@@ -2,14 +2,18 @@
 //!
 //! A job changes nothing until the cluster performs it, or a crash catches it half way: see [`faults`].
 
+mod bays;
 mod faults;
+mod hard_disk;
 mod index;
 mod media;
 
+pub use bays::{Bay, Trouble, path_of};
 pub use faults::Damage;
+pub use hard_disk::HardDisk;
 pub use media::Media;
 
-use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, Tables, Usage, Witness};
+use oncekv_storage::disk::{Absence, Disk, DiskError, Done, Drive, FileInfo, Job, Mount, Tables, Usage, Witness};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
@@ -19,6 +23,7 @@ use std::{
 pub struct SimDisk {
     media: Mutex<Media>,
     memory: Mutex<Memory>,
+    bays: Mutex<Vec<Bay>>,
 }
 
 #[derive(Default)]
@@ -39,8 +44,13 @@ impl Memory {
 }
 
 impl SimDisk {
-    pub fn new(media: Media) -> Arc<Self> {
-        Arc::new(Self { media: Mutex::new(media), memory: Mutex::default() })
+    pub fn new(media: Media, bays: Vec<Bay>) -> Arc<Self> {
+        Arc::new(Self { media: Mutex::new(media), memory: Mutex::default(), bays: Mutex::new(bays) })
+    }
+
+    /// One for each of the media's drives.
+    pub fn bays(&self) -> MutexGuard<'_, Vec<Bay>> {
+        self.bays.lock().expect("a panic ends the run")
     }
 
     pub fn media(&self) -> MutexGuard<'_, Media> {
@@ -71,6 +81,7 @@ impl SimDisk {
 
 impl Disk for SimDisk {
     fn run(&self, job: Job) -> Done {
+        assert!(!matches!(job, Job::OnDrive(..)), "contract: a start waits for a drive");
         let alive = if matches!(job, Job::Read(_)) { Ok(()) } else { self.memory().burn() };
         alive.map_or_else(Done::Failed, |()| self.media().perform(job))
     }
@@ -90,6 +101,25 @@ impl Disk for SimDisk {
     /// The store calls it at each tick.
     fn set_index_cramped(&self, is_cramped: bool) {
         self.media().tick(is_cramped);
+    }
+
+    fn drives(&self) -> Vec<Drive> {
+        let (bays, media) = (self.bays(), self.media());
+        let drive = |(at, (bay, disk)): (usize, (&Bay, &HardDisk))| {
+            let (label, capacity_bytes) = (disk.label, bay.capacity_bytes);
+            let free_bytes = bay.room_bytes.saturating_sub(disk.used_bytes());
+            let mount = bay.mount.clone().map(|id| Mount { id, label, capacity_bytes, free_bytes });
+            Drive { path: path_of(at), is_listed: bay.is_listed, mount, busy: Default::default() }
+        };
+        bays.iter().zip(&media.drives).enumerate().filter(|(_, (bay, _))| bay.is_watched).map(drive).collect()
+    }
+
+    fn watch_drive(&self, path: &str, is_wanted: bool) {
+        for (at, bay) in self.bays().iter_mut().enumerate() {
+            if path_of(at) == path && !bay.is_listed && bay.is_watched != is_wanted {
+                (bay.is_watched, bay.mount) = (is_wanted, Err(Absence::Unseen));
+            }
+        }
     }
 
     fn witness(&self) -> Option<Witness> {
