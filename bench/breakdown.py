@@ -12,7 +12,7 @@ from pathlib import Path
 from timeline import Histogram, percentile_ms
 
 Figures = dict[str, float]
-PUTS = 'oncekv_http_request_seconds_{}{{operation="put"}}'
+REQUESTS = 'oncekv_http_request_seconds_{}{{operation="{}"}}'
 # Lesser figures are left out.
 LEAST = 0.005
 SLOWEST = 6
@@ -57,15 +57,17 @@ def machine_figures(path: Path, seconds: range) -> Figures:
         "cores, oncekv": ours,
         "cores, all else": total("cpu_") - idle - steal - ours,
         "threads waiting for a core": total("waited_for_core_s:"),
+        "connections accepted": total("tcp_PassiveOpens"),
         "packets sent": total("tcp_OutSegs"),
         "packets resent": total("tcp_RetransSegs"),
     }
     kinds = ("ran_s:", "waited_for_core_s:", "disk_busy_s:", "oncekv_waited_", "oncekv_overload_")
     figures |= {name: rate for name, rate in rates.items() if name.startswith(kinds)}
-    if puts := rates.get(PUTS.format("count")):
+    if puts := total(REQUESTS.format("count", "put"), REQUESTS.format("count", "patch")):
         figures |= {
             "puts": puts,
-            "mean put, ms": 1e3 * rates[PUTS.format("sum")] / puts,
+            "mean put, ms": 1e3 * total(REQUESTS.format("sum", "put"), REQUESTS.format("sum", "patch")) / puts,
+            "mean get, ms": 1e3 * total(REQUESTS.format("sum", "get")) / (total(REQUESTS.format("count", "get")) or 1),
             "log's batches": rates["oncekv_log_batches_total"],
             "mean batch, ms": sum(line["oncekv_sync_microseconds"] for line in lines) / len(lines) / 1e3,
             "saved, MB": rates["oncekv_saved_bytes_total"] / 1e6,

@@ -104,6 +104,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Repair in an hour](repair-pace.md) | Senders get slots by what they owe, receivers a third of their clients' writes, and peers are gathered afterwards |
 | [The time left](estimates.md) | Leaders count the bytes that a member has missed |
 | [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
+| [Where the time goes](where-the-time-goes.md) | The main job on 120 machines of eight cores, beside its limits. The machines mostly wait |
 | [The scheduler](scheduler.md) | What is refused in an overload, who goes next, how bulk work is paced, and a hand-over at a stall |
 | [Rations](rations.md) | How an import or large values are kept out of the disks' queues |
 | [A first load](first-load.md) | One range splits into many at once, and queues form in clients |
