@@ -10,8 +10,8 @@ use std::sync::Arc;
 /// hundred times as much memory.
 pub trait Exported: Send + Sync {
     fn export(&self) -> BoxFuture<'_, Result<Box<RawValue>, AccessError>>;
-    /// Counts the records, if `import` would take them now.
-    fn check<'a>(&'a self, records: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>>;
+    /// Counts the records, if the caller may add them and `import` would take them now.
+    fn check<'a>(&'a self, caller: &'a Grant, records: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>>;
     /// Adds none unless all are valid, and the result is within the registry's limits.
     fn import<'a>(&'a self, through: Arc<dyn Service>, records: &'a RawValue)
     -> BoxFuture<'a, Result<(), AccessError>>;

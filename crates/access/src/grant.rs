@@ -9,6 +9,9 @@ use oncekv_types::{Error, Key, Space, Span};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 
+/// Stands for an access key's id. No key has it, since it has a character that an id can't.
+const ANONYMOUS: &str = "(anonymous)";
+
 /// Each role may do all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -65,6 +68,15 @@ impl Grant {
             time_left: Duration::MAX,
             holder: None,
         }
+    }
+
+    /// For a request with no credentials, once its caller has found that it only gets this key, and that the key is public.
+    pub fn anonymous(key: String) -> Self {
+        Self { role: Role::ReadOnly, prefix: key, ..Self::everything(ANONYMOUS) }
+    }
+
+    pub fn is_anonymous(&self) -> bool {
+        *self.key_id == *ANONYMOUS
     }
 
     /// What a request must make its calls through. They fail with [`Error::Revoked`] once the key is.

@@ -101,7 +101,7 @@ impl Caller {
 
     /// If the request is a read, its answer is broken off when the grant's key is revoked.
     pub fn answer_under(&self, grant: &Grant) {
-        self.link.note().access_key = Some(grant.key_id.clone());
+        self.link.note().access_key = (!grant.is_anonymous()).then(|| grant.key_id.clone());
         if grant.is_revocable() {
             self.link.set_grant(Some(Arc::new(grant.clone())));
         }

@@ -16,15 +16,17 @@ use std::{
 const WINDOW: Duration = Duration::from_secs(10);
 const MOST_REFUSALS_IN_A_WINDOW: usize = 100;
 /// The only query parameters that are shown.
-const PARAMETERS: [&str; 12] = [
+const PARAMETERS: [&str; 14] = [
     "all",
     "cors",
     "delete",
     "end",
     "lifecycle",
+    "policy",
     "prefix",
     "renameObject",
     "start",
+    "tagging",
     "uploads",
     "version",
     "versionId",

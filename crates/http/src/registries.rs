@@ -88,7 +88,7 @@ impl Api {
         let old_admin = old_admin_key.map(|token| token.parse::<Credentials>()).transpose();
         let old_admin = old_admin.map_err(|error| Failure::bad("bad_body", error))?;
         // Before the access keys are added, so that a refusal changes nothing.
-        let count = self.buckets.check(buckets).await?;
+        let count = self.buckets.check(&call.grant, buckets).await?;
         let mut restored = RegistriesRestored { buckets: count as u64, ..Default::default() };
         let rules = rules.map(parse_rules).transpose()?;
         if let Some(rules) = &rules {

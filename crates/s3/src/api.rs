@@ -1,6 +1,6 @@
 //! Hands each operation that the library has parsed to the method of [`Call`] that has its name.
 
-use crate::{call::Call, encryption, error::failed, store::Store};
+use crate::{call::Call, error::failed, store::Store};
 use oncekv_access::Grant;
 use s3s::{S3Request, S3Response, S3Result, dto::*};
 use std::sync::Arc;
@@ -26,9 +26,6 @@ macro_rules! operations {
                 let (call, input) = Call::split(&store, request);
                 call.caller.answer_under(&call.grant);
                 call.verify_xml().await?;
-                if call.headers.contains_key(encryption::HEADER) {
-                    Box::pin(store.require_encryption()).await?;
-                }
                 call.$name(input).await
             })*
         }
@@ -51,6 +48,9 @@ operations! {
     get_bucket_encryption: GetBucketEncryptionInput => GetBucketEncryptionOutput,
     put_bucket_encryption: PutBucketEncryptionInput => PutBucketEncryptionOutput,
     delete_bucket_encryption: DeleteBucketEncryptionInput => DeleteBucketEncryptionOutput,
+    get_bucket_policy: GetBucketPolicyInput => GetBucketPolicyOutput,
+    put_bucket_policy: PutBucketPolicyInput => PutBucketPolicyOutput,
+    delete_bucket_policy: DeleteBucketPolicyInput => DeleteBucketPolicyOutput,
     list_buckets: ListBucketsInput => ListBucketsOutput,
     list_objects: ListObjectsInput => ListObjectsOutput,
     list_objects_v2: ListObjectsV2Input => ListObjectsV2Output,
@@ -59,6 +59,8 @@ operations! {
     head_object: HeadObjectInput => HeadObjectOutput,
     get_object_attributes: GetObjectAttributesInput => GetObjectAttributesOutput,
     get_object_tagging: GetObjectTaggingInput => GetObjectTaggingOutput,
+    put_object_tagging: PutObjectTaggingInput => PutObjectTaggingOutput,
+    delete_object_tagging: DeleteObjectTaggingInput => DeleteObjectTaggingOutput,
     put_object: PutObjectInput => PutObjectOutput,
     copy_object: CopyObjectInput => CopyObjectOutput,
     delete_object: DeleteObjectInput => DeleteObjectOutput,

@@ -1,6 +1,10 @@
 //! What is stored beside an object's bytes. A header is kept under its own lower-case name, as the HTTP API keeps it.
 
-use crate::{multipart::MAX_PART_NUMBER, rclone};
+use crate::{
+    multipart::MAX_PART_NUMBER,
+    rclone,
+    tags::{TAGGING, Tags},
+};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use oncekv_types::{Attributes, EXPIRES, Item, MAX_ATTRIBUTE_BYTES, is_derived};
 use s3s::{
@@ -46,7 +50,7 @@ pub fn listed_sizes(item: &Item) -> Option<Vec<u64>> {
     (total == oncekv_large::size_bytes(item)).then_some(sizes)
 }
 
-/// Whether the attribute is one that the client chose.
+/// Whether the attribute is a header that the client chose, and gets back with the object.
 pub fn describes(name: &str) -> bool {
     DOWNLOAD_HEADERS.contains(&name) || name.starts_with("x-amz-meta-")
 }
@@ -68,11 +72,15 @@ pub fn from_headers(headers: &HeaderMap) -> S3Result<Attributes> {
             attributes.entry(name.to_string()).and_modify(|list| *list = format!("{list},{text}")).or_insert(text);
         }
     }
-    within_limit(Attributes::from_iter(attributes))
+    let mut attributes = Attributes::from_iter(attributes);
+    if let Some(tags) = headers.get(const { HeaderName::from_static(TAGGING) }) {
+        Tags::parse(&String::from_utf8_lossy(tags.as_bytes()))?.put_into(&mut attributes);
+    }
+    within_limit(attributes)
 }
 
 pub fn from_item(item: &Item) -> S3Result<Attributes> {
-    within_limit(item.attributes.clone().into_iter().filter(|(name, _)| describes(name)).collect())
+    within_limit(item.attributes.clone().into_iter().filter(|(name, _)| describes(name) || name == TAGGING).collect())
 }
 
 /// What a copy keeps: also those that came through the HTTP API, but none that an expiry goes by.
@@ -86,9 +94,12 @@ pub fn for_copy(item: &Item) -> S3Result<Attributes> {
     within_limit(item.attributes.clone().into_iter().filter(|(name, _)| stays(name)).collect())
 }
 
-fn within_limit(attributes: Attributes) -> S3Result<Attributes> {
+pub fn within_limit(attributes: Attributes) -> S3Result<Attributes> {
     if attributes.text_bytes() > MAX_DESCRIPTION_BYTES {
-        return Err(s3_error!(MetadataTooLarge, "metadata may add up to at most {MAX_DESCRIPTION_BYTES} bytes"));
+        return Err(s3_error!(
+            MetadataTooLarge,
+            "metadata and tags may add up to at most {MAX_DESCRIPTION_BYTES} bytes"
+        ));
     }
     Ok(attributes)
 }

@@ -3,7 +3,7 @@
 use crate::{
     attributes::timestamp,
     call::{Call, Reply, span},
-    catalog::MAX_BUCKETS,
+    catalog::{BucketRecord, MAX_BUCKETS},
     cors::Rule,
     error::failed,
     error::{self, denied},
@@ -103,10 +103,15 @@ impl Call<'_> {
     }
 
     pub async fn set_cors(&self, name: &str, rules: Vec<Rule>) -> S3Result {
-        let asked = || format!("cors {name} {}", serde_json::to_string(&rules).expect("they are only text"));
-        let once = self.idempotency_key_for(asked)?;
+        let asked = format!("cors {name} {}", serde_json::to_string(&rules).expect("they are only text"));
+        self.set_in_bucket(name, asked, |bucket| bucket.cors = rules[..].into()).await
+    }
+
+    /// `asked` tells the change from others.
+    pub async fn set_in_bucket(&self, name: &str, asked: String, set: impl Fn(&mut BucketRecord)) -> S3Result {
+        let once = self.idempotency_key_for(|| asked)?;
         self.refuse_in_copy(name, "").await?;
-        let set = self.store.buckets.set_cors(name, once.as_deref(), rules);
+        let set = self.store.buckets.set(name, once.as_deref(), set);
         self.keeping_refusals(name, once.as_deref(), &[Code::NoSuchBucket, Code::InvalidRequest], set).await
     }
 

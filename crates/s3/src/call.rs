@@ -62,7 +62,10 @@ impl<'a> Call<'a> {
     /// Checks the XML that the library has parsed, if there was any.
     pub async fn verify_xml(&self) -> S3Result {
         let Some(xml) = self.extensions.get().and_then(XmlBody::take) else { return Ok(()) };
-        crate::skipped_xml::refuse(&xml)?;
+        // A policy is JSON.
+        if screen::parameter(&self.uri, "policy").is_none() {
+            crate::skipped_xml::refuse(&xml)?;
+        }
         let mut claims = Claims::of(&self.headers)?;
         // When an upload is completed, a checksum is that of the object.
         claims.algorithm.take_if(|_| screen::parameter(&self.uri, "uploadId").is_some());

@@ -2,7 +2,7 @@
 //!
 //! A request passes `address` (which bucket it is for), `screen` (what must be refused before its signature is looked
 //! at), `signature`, `admit` (whether we support all that it asks for), the `s3s` library (routing and XML), and then
-//! one method of `Call`.
+//! one method of `Call`. A `form` and an unsigned get join that way at `admit`.
 
 mod address;
 mod admit;
@@ -20,10 +20,12 @@ mod digests;
 mod early_id;
 mod encryption;
 mod error;
+mod form;
 mod lengthy;
 mod list;
 mod multipart;
 mod once;
+mod policy;
 mod rclone;
 mod read;
 mod rename;
@@ -32,6 +34,7 @@ mod signature;
 mod skipped_xml;
 mod store;
 mod support;
+mod tags;
 mod versions;
 mod write;
 
@@ -50,7 +53,7 @@ use s3s::{
     config::{S3Config, StaticConfigProvider},
     service::{S3Service, S3ServiceBuilder},
 };
-use signature::{Checked, Signatures};
+use signature::{Checked, Signatures, Signed};
 use std::{sync::Arc, time::Duration};
 
 /// A log filter must turn this target off. The library logs signatures and request bodies.
@@ -63,6 +66,7 @@ pub struct S3 {
     access: Access,
     store: Arc<store::Store>,
     signatures: Signatures,
+    forms: form::Seats,
     library: S3Service,
 }
 
@@ -96,9 +100,9 @@ impl S3 {
         builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         // It sees no signatures here, but asks for admission only if it has a source of secrets.
         builder.set_auth(signature::Secrets(access.clone()));
-        builder.set_access(admit::Admission { access: access.clone(), store: store.clone() });
+        builder.set_access(admit::Admission(store.clone()));
         let signatures = Signatures::new(access.clone());
-        Arc::new(Self { names, access, store, signatures, library: builder.build() })
+        Arc::new(Self { names, access, store, signatures, forms: form::Seats::default(), library: builder.build() })
     }
 
     /// For backups.
@@ -123,6 +127,7 @@ impl S3 {
             (true, "PUT") => "s3_put",
             (true, "DELETE") => "s3_delete",
             (false, "GET") => "s3_list",
+            (false, "POST") if form::is_form(request) => "s3_put",
             (false, "POST") => "s3_delete_many",
             (false, "PUT" | "DELETE") => "s3_bucket",
             _ => "s3_other",
@@ -186,7 +191,7 @@ impl S3 {
     }
 
     /// Adds to `cors` what a page needs to see the answer, even if that is an error.
-    async fn answer(&self, request: Request<Body>, cors: &mut HeaderMap) -> S3Result<Response<Body>> {
+    async fn answer(&self, mut request: Request<Body>, cors: &mut HeaderMap) -> S3Result<Response<Body>> {
         oncekv_gate::check_head(&request).map_err(|error| s3s::s3_error!(InvalidRequest, "{error}"))?;
         let address = self.names.address(request.uri(), request.headers())?;
         let invited = self.invite(&request, &address, cors).await?;
@@ -195,20 +200,33 @@ impl S3 {
         }
         self.store.gate.await_format().await.map_err(error::failed)?;
         self.store.long_receipts.since(&self.store.gate);
+        if form::is_form(&request) {
+            self.screen_web_pages(request.headers(), &address, invited)?;
+            return Box::pin(self.post_object(request, &address)).await;
+        }
+        // What is public is so for any page.
+        if signature::is_absent(&request) && request.method().is_safe() && address.names_object() {
+            screen::check_fields(request.uri(), request.headers())?;
+            request.extensions_mut().insert(Signed { grant: None, trailers: None });
+            return Box::pin(self.serve(request, &address)).await;
+        }
         let request = screen::screen(request)?;
         self.screen_web_pages(request.headers(), &address, invited)?;
         match self.signatures.check(request, &address, self.store.gate.time_of_day()).await? {
             Checked::Refused(answer) => Ok(answer),
-            Checked::Right(request) => {
-                address.refuse_if_ambiguous(&self.store).await?;
-                let is_about_bytes = address.names_object() && request.method() != Method::DELETE;
-                let mut answer = call_library(&self.library, admit::for_library(request, &address)?).await?;
-                if is_about_bytes && answer.status().is_success() {
-                    self.store.report_encryption(answer.headers_mut());
-                }
-                Ok(answer)
-            }
+            Checked::Right(request) => self.serve(request, &address).await,
         }
+    }
+
+    /// For a request that is [`Signed`].
+    async fn serve(&self, request: Request<Body>, address: &Address) -> S3Result<Response<Body>> {
+        address.refuse_if_ambiguous(&self.store).await?;
+        let is_about_bytes = address.names_object() && request.method() != Method::DELETE;
+        let mut answer = call_library(&self.library, admit::for_library(request, address)?).await?;
+        if is_about_bytes && answer.status().is_success() {
+            self.store.report_encryption(answer.headers_mut());
+        }
+        Ok(answer)
     }
 
     /// Whether the request is from a page that its bucket's CORS rules allow.

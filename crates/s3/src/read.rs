@@ -7,6 +7,7 @@ use crate::{
     digests::{self, Algorithm, CHECKSUM_TYPE, FULL_OBJECT, with_checksum},
     error::failed,
     rclone, screen,
+    tags::{self, Tags},
     versions::refuse_marker,
 };
 use base64::prelude::*;
@@ -106,19 +107,12 @@ impl Call<'_> {
         Ok(response)
     }
 
-    /// No object has tags, since none can be set. The AWS CLI asks for them before it copies a large object.
-    pub async fn get_object_tagging(&self, input: GetObjectTaggingInput) -> Reply<GetObjectTaggingOutput> {
-        let key = self.version_to_read(&input.bucket, &input.key, input.version_id.as_deref()).await?;
-        self.head(&key).await?;
-        Ok(S3Response::new(GetObjectTaggingOutput::default()))
-    }
-
     async fn download(&self, key: &Key) -> S3Result<Download> {
         let found = self.store.gate.get(&*self.store.service, key, &self.caller).await.map_err(failed)?;
         self.or_refusal(key, found, |found| &found.item).await
     }
 
-    async fn head(&self, key: &Key) -> S3Result<Item> {
+    pub async fn head(&self, key: &Key) -> S3Result<Item> {
         self.or_refusal(key, self.store.head(key).await?, |item| item).await
     }
 
@@ -150,6 +144,9 @@ impl Call<'_> {
         headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("application/octet-stream"));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
         headers.extend(validators(item));
+        if let Some(count) = Tags::of(&item.attributes).count().filter(|_| !self.grant.is_anonymous()) {
+            headers.insert(tags::COUNT, count.into());
+        }
         for name in DOWNLOAD_HEADERS {
             if let Some(text) = screen::parameter(&self.uri, &format!("response-{name}")) {
                 let value = HeaderValue::from_bytes(text.as_bytes())

@@ -1,11 +1,10 @@
 //! Closes the gaps in `s3s` 0.14, before the library sees a request.
 //!
-//! Left alone it would take version 2 signatures, `x-amz-` headers that the signature doesn't cover, presigned URLs that
-//! never expire, and forms of any size before their signature is checked. It would also overlook a
-//! header or a parameter that is given twice.
+//! Left alone it would take version 2 signatures, `x-amz-` headers that the signature doesn't cover, and presigned URLs that
+//! never expire. It would also overlook a header or a parameter that is given twice.
 
 use crate::{error, signature};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, header};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, StatusCode, Uri, header};
 use oncekv_large::MAX_PUT_BYTES;
 use s3s::{
     Body, S3Error, S3Result,
@@ -76,10 +75,6 @@ pub fn lasts_too_long() -> S3Error {
 
 pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
     let (mut head, body) = request.into_parts();
-    let content_type = text(&head.headers, "content-type").unwrap_or_default();
-    if head.method == Method::POST && content_type.to_ascii_lowercase().contains("multipart/form-data") {
-        return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported; use a presigned PUT"));
-    }
     join_lists(&mut head.headers);
     check_fields(&head.uri, &head.headers)?;
     if !signature::is_v2(&head.uri) {
@@ -107,7 +102,7 @@ fn join_lists(headers: &mut HeaderMap) {
     }
 }
 
-fn check_fields(uri: &Uri, headers: &HeaderMap) -> S3Result {
+pub fn check_fields(uri: &Uri, headers: &HeaderMap) -> S3Result {
     let mut seen = BTreeSet::new();
     if let Some((name, _)) = parameters(uri).find(|(name, _)| !seen.insert(name.clone())) {
         return Err(s3_error!(InvalidArgument, "the parameter {name:?} is given twice"));
@@ -142,7 +137,7 @@ fn signed_headers<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> S3Result<Cow<'a, 
         }
         return Ok(parameter(uri, "X-Amz-SignedHeaders").unwrap_or_default());
     }
-    let authorization = authorization.ok_or_else(|| s3_error!(AccessDenied, "every request must be signed"))?;
+    let authorization = authorization.ok_or_else(crate::policy::must_be_signed)?;
     // With a second list, the library might read another one than we do.
     match authorization.split("SignedHeaders=").collect::<Vec<_>>()[..] {
         [_, list] => Ok(list.split(',').next().unwrap_or_default().into()),

@@ -66,7 +66,9 @@ const METADATA: Allowed = &[
     "content-encoding",
     "x-amz-metadata-directive=COPY",
     "x-amz-metadata-directive=REPLACE",
+    "x-amz-acl=public-read",
     "x-amz-server-side-encryption=AES256",
+    "x-amz-tagging",
 ];
 const SOURCE: Allowed = &[
     "x-amz-copy-source",
@@ -97,7 +99,7 @@ const RESPONSE: Allowed = &[
 fn allowed(operation: &str) -> Option<&'static [Allowed]> {
     Some(match operation {
         "CreateBucket" => &[BODY, PLAIN],
-        "DeleteBucket" | "HeadBucket" => &[],
+        "DeleteBucket" | "HeadBucket" | "PostObject" => &[],
         "GetBucketVersioning" => &[&["versioning"]],
         "PutBucketVersioning" => &[BODY, PLAIN, &["versioning"]],
         "GetBucketLifecycleConfiguration" => &[MORE_FIELDS, &["lifecycle"]],
@@ -109,6 +111,8 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "PutBucketCors" => &[BODY, PLAIN, &["cors"]],
         "GetBucketEncryption" | "DeleteBucketEncryption" => &[&["encryption"]],
         "PutBucketEncryption" => &[BODY, PLAIN, &["encryption"]],
+        "GetBucketPolicy" | "DeleteBucketPolicy" => &[&["policy"]],
+        "PutBucketPolicy" => &[BODY, PLAIN, &["policy", "x-amz-confirm-remove-self-bucket-access"]],
         "GetBucketLocation" => &[&["location"]],
         "ListBuckets" => &[&["prefix", "max-buckets", "continuation-token", "bucket-region"]],
         "ListObjects" => &[LIST, &["max-keys", "marker"]],
@@ -118,13 +122,19 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "ListObjectVersions" => &[LIST, MORE_FIELDS, &["versions", "max-keys", "key-marker", "version-id-marker"]],
         "GetObject" | "HeadObject" => &[RESPONSE, CONDITIONS, &["partNumber", "versionId"]],
         "GetObjectAttributes" => &[&["attributes", "versionId", "x-amz-object-attributes", "x-amz-max-parts"]],
-        "GetObjectTagging" => &[&["tagging", "versionId"]],
+        "GetObjectTagging" | "DeleteObjectTagging" => &[&["tagging", "versionId"]],
+        "PutObjectTagging" => &[BODY, PLAIN, &["tagging", "versionId"]],
         "PutObject" => &[BODY, CONDITIONS, METADATA, &[CHECKSUM], &DIGEST_HEADERS],
         "CopyObject" => &[
             SOURCE,
             CONDITIONS,
             METADATA,
-            &["x-amz-tagging-directive", "x-amz-object-annotation-directive", "x-amz-checksum-algorithm"],
+            &[
+                "x-amz-tagging-directive=COPY",
+                "x-amz-tagging-directive=REPLACE",
+                "x-amz-object-annotation-directive",
+                "x-amz-checksum-algorithm",
+            ],
         ],
         "RenameObject" => &[RENAMED, CONDITIONS, &["renameObject", "x-amz-client-token"]],
         "DeleteObject" => &[CONDITIONS, &["versionId"]],

@@ -8,6 +8,7 @@ use crate::{
     error::{self, bad_upload, failed},
     once::{Target, Written, applied, derived},
     store::Store,
+    tags::Tags,
 };
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
@@ -16,8 +17,8 @@ use oncekv_types::{Attributes, Change, Key, Selector, Value, VersionId};
 use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
 use std::ops::Range;
 
-/// How often a copy onto itself is made. Each try that fails has met another write.
-const TRIES: usize = 16;
+/// How often an object is put again with other attributes. Each try that fails has met another write.
+pub const TRIES: usize = 16;
 
 /// An object that is being copied.
 pub struct Source {
@@ -113,16 +114,25 @@ impl Call<'_> {
     async fn copy(&self, from: &Key, target: &Target, conditions: &Conditions) -> S3Result<(Attributes, Written)> {
         self.require_bucket(&bucket_of(&target.key)).await?;
         let asked = Claims::of(&self.headers)?.algorithm;
-        let replace = self.header("x-amz-metadata-directive").is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
+        let [replace, replaces_tags] = ["x-amz-metadata-directive", "x-amz-tagging-directive"]
+            .map(|name| self.header(name).is_some_and(|it| it.eq_ignore_ascii_case("REPLACE")));
         let onto_itself = *from == target.key;
         for _ in 0..TRIES {
             let source = self.source(from).await?;
             let item = source.found.item.clone();
-            if onto_itself && !replace && asked.is_none() && !self.headers.contains_key(crate::encryption::HEADER) {
+            if onto_itself
+                && !replace
+                && !replaces_tags
+                && asked.is_none()
+                && !self.headers.contains_key(crate::encryption::HEADER)
+            {
                 return Err(s3_error!(InvalidRequest, "copying an object to itself must replace its metadata"));
             }
             let mut attributes =
                 if replace { attributes::from_headers(&self.headers)? } else { attributes::for_copy(&item)? };
+            let tagged = if replaces_tags { &attributes::from_headers(&self.headers)? } else { &item.attributes };
+            Tags::of(tagged).put_into(&mut attributes);
+            attributes = attributes::within_limit(attributes)?;
             let stored = Algorithm::stored(&item.attributes);
             let keeps_digests = item.attributes.contains_key(ETAG) && asked.is_none_or(|asked| Some(asked) == stored);
             let (staged, digests) = match onto_itself && is_large(&item) && keeps_digests {

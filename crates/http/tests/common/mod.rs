@@ -18,7 +18,7 @@ impl Exported for NoBuckets {
         unreachable!("no test here makes a backup")
     }
 
-    fn check<'a>(&'a self, _: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>> {
+    fn check<'a>(&'a self, _: &'a oncekv_access::Grant, _: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>> {
         unreachable!("no test here restores")
     }
 

@@ -8,15 +8,25 @@ mod xml;
 pub use xml::XmlBody;
 
 use crate::{
-    address::Address, delete::MAX_BATCH_KEYS, error::denied, screen, signature::Signed, store::Store, support,
+    address::Address,
+    delete::MAX_BATCH_KEYS,
+    encryption,
+    error::{self, denied},
+    policy, screen,
+    signature::Signed,
+    store::Store,
+    support,
+    tags::{TAGGING, Tags},
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Uri};
-use oncekv_access::{Access, Role};
+use oncekv_access::Role;
 use oncekv_gate::{Caller, Urgency};
+use oncekv_types::Format;
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 use s3s::{
     Body, S3Result,
     access::{S3Access, S3AccessContext},
+    path::S3Path,
     s3_error,
 };
 use std::sync::Arc;
@@ -24,6 +34,7 @@ use tokio::time::Instant;
 
 const LIBRARY_HEADERS: [&str; 5] =
     ["content-length", "range", "x-amz-checksum-type", "x-amz-mp-object-size", "x-amz-object-attributes"];
+const ACL: &str = "x-amz-acl";
 const COPY_SOURCE: &str = "x-amz-copy-source";
 
 /// The request as its client sent it.
@@ -54,7 +65,8 @@ pub fn for_library(request: Request<Body>, address: &Address) -> S3Result<Reques
         let source = HeaderValue::try_from(source).expect("it is plain text");
         headers.insert(HeaderName::from_static(COPY_SOURCE), source);
     }
-    if head.method == http::Method::POST || !address.names_object() {
+    if head.method == http::Method::POST || !address.names_object() || screen::parameter(&head.uri, "tagging").is_some()
+    {
         let xml;
         (xml, body) = XmlBody::new(body);
         head.extensions.insert(xml);
@@ -68,32 +80,58 @@ pub fn for_library(request: Request<Body>, address: &Address) -> S3Result<Reques
     Ok(Request::from_parts(head, body))
 }
 
-pub struct Admission {
-    pub access: Access,
-    pub store: Arc<Store>,
+pub struct Admission(pub Arc<Store>);
+
+impl Admission {
+    /// Refuses the headers that only some clusters or buckets can honour.
+    async fn check_wishes(&self, headers: &HeaderMap, path: &S3Path) -> S3Result {
+        if headers.contains_key(encryption::HEADER) {
+            self.0.require_encryption().await?;
+        }
+        if Tags::parse(screen::text(headers, TAGGING).unwrap_or_default())?.count().is_some() {
+            error::needs_format(&self.0.gate, Format::SEVENTH)?;
+        }
+        let is_public_read = screen::text(headers, ACL).is_some_and(|acl| acl.eq_ignore_ascii_case("public-read"));
+        if is_public_read && self.0.public_key(path).await?.is_none() {
+            return Err(s3_error!(NotImplemented, "public-read is taken only where the bucket's policy says the same"));
+        }
+        Ok(())
+    }
 }
 
 #[async_trait::async_trait]
 impl S3Access for Admission {
-    /// Leaves the signer's `Grant` among the request's extensions.
+    /// Leaves the sender's `Grant` among the request's extensions.
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
         let operation = request.s3_op().name().to_owned();
-        let extensions = request.extensions_mut();
-        let signed: &Signed = extensions.get().expect("its signature was checked");
-        let (_, grant) = self.access.look_up(&signed.key_id).await.map_err(denied)?;
+        let signed: &mut Signed = request.extensions_mut().get_mut().expect("its signature was checked");
+        let Some(grant) = signed.grant.take() else {
+            let key = Box::pin(self.0.public_key(request.s3_path())).await?;
+            let Sent { uri, headers, .. } = request.extensions_mut().get().expect("it was prepared for the library");
+            let grant = policy::admit_anyone(&operation, key, uri)?;
+            support::check(&operation, &Uri::default(), headers)?;
+            request.extensions_mut().insert(grant);
+            return Ok(());
+        };
         grant.is_bulk.then(Urgency::make_current_bulk);
-        let Sent { uri, headers, .. } = extensions.get().expect("it was prepared for the library");
+        let Sent { uri, headers, .. } = request.extensions_mut().get().expect("it was prepared for the library");
         support::check(&operation, uri, headers)?;
+        if headers.keys().any(|name| name == encryption::HEADER || matches!(name.as_str(), TAGGING | ACL)) {
+            let headers = headers.clone();
+            Box::pin(self.check_wishes(&headers, request.s3_path())).await?;
+        }
 
+        let extensions = request.extensions_mut();
         if operation.starts_with("PutBucket")
-            || matches!(&*operation, "CreateBucket" | "DeleteObjects" | "CompleteMultipartUpload")
+            || matches!(&*operation, "CreateBucket" | "DeleteObjects" | "CompleteMultipartUpload" | "PutObjectTagging")
         {
             grant.require(Role::ReadWrite).map_err(denied)?;
+            let Sent { headers, .. } = extensions.get().expect("it was prepared for the library");
             let declared_bytes = screen::text(headers, "content-length").and_then(|bytes| bytes.parse().ok());
             let most_writes = if operation == "DeleteObjects" { MAX_BATCH_KEYS } else { 0 };
             let xml: XmlBody = extensions.get().cloned().ok_or_else(|| s3_error!(InvalidURI))?;
             let caller: Caller = extensions.get().cloned().expect("the gate names the caller");
-            let reservation = xml.read(&self.store.gate, &caller, declared_bytes, most_writes).await?;
+            let reservation = xml.read(&self.0.gate, &caller, declared_bytes, most_writes).await?;
             extensions.insert(Arc::new(reservation));
         }
         extensions.insert(grant);

@@ -1,5 +1,5 @@
-//! Takes the list of buckets into a backup and back. What comes back is held to the rules of `CreateBucket` and
-//! `PutBucketCors`.
+//! Takes the list of buckets into a backup and back. What comes back is held to the rules of `CreateBucket`,
+//! `PutBucketCors` and `PutBucketPolicy`.
 
 use crate::catalog::{self, BucketRecord, Catalog, MAX_BUCKETS, MAX_BYTES_WITH_RULES};
 use futures_util::future::BoxFuture;
@@ -17,18 +17,23 @@ const MAX_BYTES: usize = MAX_BYTES_WITH_RULES + MAX_BUCKETS * 128;
 
 const TOO_MUCH: AccessError = AccessError::Invalid("the cluster would hold more buckets or CORS rules than it may");
 const MALFORMED: AccessError =
-    AccessError::Invalid("there are over 10,000 buckets, or one has an invalid name, date or CORS rule");
+    AccessError::Invalid("there are over 10,000 buckets, or one has an invalid name, date, CORS rule or policy");
 
 impl Exported for Catalog {
     fn export(&self) -> BoxFuture<'_, Result<Box<RawValue>, AccessError>> {
         Box::pin(async { Ok(to_raw_value(&self.valid_records().await?).expect("records have text keys")) })
     }
 
-    fn check<'a>(&'a self, records: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>> {
+    fn check<'a>(&'a self, caller: &'a Grant, records: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>> {
         Box::pin(async {
             let mut present = self.valid_records().await?;
             let _turn = self.parsing.lock().await;
-            add_missing(&mut present, records)
+            let more = parse(records)?;
+            if more.values().any(|record| record.policy.is_some()) {
+                caller.require(Role::Owner)?;
+            }
+            let count = more.len();
+            add_parsed(&mut present, more).map(|()| count)
         })
     }
 
@@ -38,7 +43,7 @@ impl Exported for Catalog {
         records: &'a RawValue,
     ) -> BoxFuture<'a, Result<(), AccessError>> {
         // Edits take turns, so only one request at a time holds its records parsed.
-        Box::pin(async { self.through(through).edit(None, |present| add_missing(present, records).map(drop)).await })
+        Box::pin(async { self.through(through).edit(None, |present| add_parsed(present, parse(records)?)).await })
     }
 
     fn replace<'a>(
@@ -50,8 +55,8 @@ impl Exported for Catalog {
     ) -> BoxFuture<'a, Result<(), AccessError>> {
         let replace = move |present: &mut Records<BucketRecord>| {
             present.retain(|name, _| !format!("{name}/").starts_with(prefix));
-            let mut more = parse(records)?;
-            more.retain(|name, _| belongs_to(name, caller, prefix) && !present.contains_key(name));
+            let mut more = for_copy(parse(records)?, caller, prefix);
+            more.retain(|name, _| !present.contains_key(name));
             add_parsed(present, more)
         };
         Box::pin(async move {
@@ -68,8 +73,7 @@ impl Exported for Catalog {
         prefix: &'a str,
     ) -> BoxFuture<'a, Result<Box<RawValue>, AccessError>> {
         Box::pin(async {
-            let own = self.valid_records().await?.into_iter().filter(|(name, _)| belongs_to(name, caller, prefix));
-            let own = Records::from_iter(own.map(|(name, record)| (name, record.unmarked())));
+            let own = for_copy(self.valid_records().await?, caller, prefix);
             Ok(to_raw_value(&own).expect("records have text keys"))
         })
     }
@@ -92,7 +96,7 @@ impl Exported for Catalog {
                 }
                 let ruled = |record: &BucketRecord| record.has_rules.then_some(record.created_unix_ms);
                 let before = present.remove(name).as_ref().and_then(ruled);
-                add_missing(present, &added)?;
+                add_parsed(present, parse(&added)?)?;
                 // Parting a bucket from its rules ends its versioning.
                 if before.is_some() && before != present.get(name).and_then(ruled) {
                     caller.require(Role::Admin)?;
@@ -105,9 +109,17 @@ impl Exported for Catalog {
     }
 }
 
-fn belongs_to(name: &str, caller: &Grant, prefix: &str) -> bool {
-    let keys = format!("{name}/");
-    keys.starts_with(prefix) || (prefix.starts_with(&keys) && keys.starts_with(&caller.prefix))
+/// The buckets within the prefix, and one in which it lies if the caller covers that. The copy never changes that one
+/// again, so it gets no policy: nothing would take that away when the source does.
+fn for_copy(buckets: Records<BucketRecord>, caller: &Grant, prefix: &str) -> Records<BucketRecord> {
+    let copied = |(name, record): (String, BucketRecord)| match format!("{name}/") {
+        keys if keys.starts_with(prefix) => Some((name, record.unmarked())),
+        keys if prefix.starts_with(&keys) && keys.starts_with(&caller.prefix) => {
+            Some((name, BucketRecord { policy: None, ..record.unmarked() }))
+        }
+        _ => None,
+    };
+    buckets.into_iter().filter_map(copied).collect()
 }
 
 fn parse(records: &RawValue) -> Result<Records<BucketRecord>, AccessError> {
@@ -115,13 +127,6 @@ fn parse(records: &RawValue) -> Result<Records<BucketRecord>, AccessError> {
         return Err(TOO_MUCH);
     }
     serde_json::Deserializer::from_str(records.get()).deserialize_map(ValidBuckets).map_err(|_| MALFORMED)
-}
-
-/// Returns how many records there are in `more`.
-fn add_missing(present: &mut Records<BucketRecord>, more: &RawValue) -> Result<usize, AccessError> {
-    let more = parse(more)?;
-    let count = more.len();
-    add_parsed(present, more).map(|()| count)
 }
 
 fn add_parsed(present: &mut Records<BucketRecord>, more: Records<BucketRecord>) -> Result<(), AccessError> {

@@ -11,6 +11,7 @@ use crate::{
     attributes::now_unix_ms,
     cors::{self, Rule},
     error::failed,
+    policy::Policy,
 };
 use oncekv_access::{Records, Registry};
 use oncekv_service::Service;
@@ -24,11 +25,14 @@ pub use oncekv_api::MAX_BUCKETS;
 /// The list is one value, and this leaves room for the most buckets that have no rules.
 const MAX_BYTES_WITH_RULES: usize = MAX_VALUE_BYTES / 4;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BucketRecord {
     pub created_unix_ms: u64,
     #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
     pub cors: Arc<[Rule]>,
+    /// Format 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub policy: Option<Arc<Policy>>,
     /// Format 5. Until it has had versioning or a lifecycle, its requests need no look at the cluster's rules.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rules: bool,
@@ -152,8 +156,7 @@ impl Catalog {
     }
 
     pub async fn create(&self, name: &str, once: Option<&str>) -> S3Result {
-        let record =
-            BucketRecord { created_unix_ms: now_unix_ms(), cors: Arc::default(), has_rules: false, mark: None };
+        let record = BucketRecord { created_unix_ms: now_unix_ms(), ..BucketRecord::default() };
         self.change(once, |buckets| {
             buckets.entry(name.into()).or_insert_with(|| record.clone());
             if buckets.len() > MAX_BUCKETS {
@@ -200,12 +203,14 @@ impl Catalog {
         .await
     }
 
-    pub async fn set_cors(&self, name: &str, once: Option<&str>, rules: Vec<Rule>) -> S3Result {
-        let rules: Arc<[Rule]> = rules.into();
+    /// Changes its CORS rules or its policy, and returns once that holds on every node.
+    pub async fn set(&self, name: &str, once: Option<&str>, set: impl Fn(&mut BucketRecord)) -> S3Result {
         self.change(once, |buckets| {
-            buckets.get_mut(name).ok_or_else(no_such_bucket)?.cors = rules.clone();
-            if !rules.is_empty() && size_bytes(buckets) > MAX_BYTES_WITH_RULES {
-                return Err(s3_error!(InvalidRequest, "all buckets' rules may take {MAX_BYTES_WITH_RULES} bytes"));
+            let before_bytes = size_bytes(buckets);
+            set(buckets.get_mut(name).ok_or_else(no_such_bucket)?);
+            if size_bytes(buckets) > MAX_BYTES_WITH_RULES.max(before_bytes) {
+                let message = format!("all buckets' rules and policies may take {MAX_BYTES_WITH_RULES} bytes");
+                return Err(s3_error!(InvalidRequest, "{message}"));
             }
             Ok(())
         })

@@ -103,8 +103,14 @@ impl Call<'_> {
 
     /// All in the headers that bears on what a write leaves, or on whether it may, but for a copy's source.
     pub fn asked(&self) -> String {
-        let starts =
-            ["if-", "x-amz-copy-source-", "x-amz-metadata-directive", "x-amz-checksum-", "x-amz-sdk-checksum-"];
+        let starts = [
+            "if-",
+            "x-amz-copy-source-",
+            "x-amz-metadata-directive",
+            "x-amz-tagging-directive",
+            "x-amz-checksum-",
+            "x-amz-sdk-checksum-",
+        ];
         let headers = self.headers.iter().filter(|(name, _)| starts.iter().any(|it| name.as_str().starts_with(it)));
         let headers: BTreeSet<_> = headers.map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
         serde_json::to_string(&(attributes::from_headers(&self.headers).ok(), headers))

@@ -8,14 +8,14 @@ use super::{
 };
 use crate::{error::denied, screen::text};
 use http::request::Parts;
-use oncekv_access::Access;
+use oncekv_access::{Access, Grant};
 use s3s::S3Result;
 
-/// The id of the access key, if the signature is right.
-pub async fn signer(access: &Access, head: &Parts) -> S3Result<Option<String>> {
+/// `None` unless the signature is right.
+pub async fn signer(access: &Access, head: &Parts) -> S3Result<Option<Grant>> {
     let Some((key_id, claim)) = read(head) else { return Ok(None) };
-    let (secret, _) = access.look_up(key_id).await.map_err(denied)?;
-    Ok(claim.holds(head, &secret).then(|| key_id.into()))
+    let (secret, grant) = access.look_up(key_id).await.map_err(denied)?;
+    Ok(claim.holds(head, &secret).then_some(grant))
 }
 
 fn read(head: &Parts) -> Option<(&str, Claim<'_>)> {

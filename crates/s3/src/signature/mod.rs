@@ -4,6 +4,7 @@
 //! that parses nothing else. It goes by this node's clock, which may be wrong, so we judge every signature's age.
 
 pub mod age;
+pub mod form;
 mod header;
 mod payload;
 mod presigned;
@@ -20,7 +21,7 @@ use crate::{
     screen,
 };
 use http::{Extensions, HeaderMap, Method, Request, Response, Uri};
-use oncekv_access::Access;
+use oncekv_access::{Access, Grant};
 use s3s::{
     Body, S3Request, S3Response, S3Result,
     auth::{S3Auth, SecretKey},
@@ -31,12 +32,18 @@ use s3s::{
 };
 use std::{sync::Arc, time::SystemTime};
 
-/// Among the extensions of a request whose signature is right.
+/// Among the extensions of a request whose signature has been checked.
 #[derive(Clone)]
 pub struct Signed {
-    pub key_id: String,
+    /// `None` if it has no signature.
+    pub grant: Option<Grant>,
     /// They arrive with the end of the body.
     pub trailers: Option<Trailers>,
+}
+
+pub fn is_absent<B>(request: &Request<B>) -> bool {
+    !request.headers().contains_key(http::header::AUTHORIZATION)
+        && !screen::parameters(request.uri()).any(|(name, _)| name == "Signature" || name == "X-Amz-Signature")
 }
 
 pub enum Checked {
@@ -53,13 +60,13 @@ pub struct Signatures {
 
 impl Signatures {
     pub fn new(access: Access) -> Self {
-        let mut builder = S3ServiceBuilder::new(HandBack);
+        let mut builder = S3ServiceBuilder::new(HandBack(access.clone()));
         let mut config = S3Config::default();
         config.presigned_url_max_skew_time_secs = u32::MAX;
         builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         builder.set_auth(Secrets(access.clone()));
-        builder.set_validation(HandBack);
-        builder.set_route(HandBack);
+        builder.set_validation(HandBack(access.clone()));
+        builder.set_route(HandBack(access.clone()));
         Self { access, library: builder.build(), chunks: chunks::Room::default() }
     }
 
@@ -67,25 +74,25 @@ impl Signatures {
     pub async fn check(&self, request: Request<Body>, address: &Address, now: SystemTime) -> S3Result<Checked> {
         let (mut head, mut body) = request.into_parts();
         let chunked_bytes = screen::chunked_bytes(&head.headers)?;
-        let key_id = if is_v2(&head.uri) {
+        let grant = if is_v2(&head.uri) {
             v2::check(&self.access, &head, address, now).await?
         } else if screen::parameter(&head.uri, "X-Amz-Signature").is_some() {
             presigned::check(&self.access, &head, now).await?
         } else {
             age::check_skew(&head.headers, now)?;
-            let Some(key_id) = header::signer(&self.access, &head).await? else {
+            let Some(grant) = header::signer(&self.access, &head).await? else {
                 if let Some(decoded_bytes) = chunked_bytes {
                     body = chunks::keep_small(body, decoded_bytes, &self.chunks);
                 }
                 return Box::pin(self.ask_library(Request::from_parts(head, body))).await;
             };
-            key_id
+            grant
         };
         let (body, trailers) = match chunked_bytes {
             Some(decoded_bytes) => chunks::unframe(body, decoded_bytes),
             None => (payload::as_signed(body, &head.headers), None),
         };
-        head.extensions.insert(Signed { key_id, trailers });
+        head.extensions.insert(Signed { grant: Some(grant), trailers });
         Ok(Checked::Right(Request::from_parts(head, body)))
     }
 
@@ -116,7 +123,7 @@ impl S3Auth for Secrets {
 }
 
 /// Takes every request once its signature is checked, and gives it back in the shape of an answer.
-struct HandBack;
+struct HandBack(Access);
 
 impl s3s::S3 for HandBack {}
 
@@ -136,7 +143,8 @@ impl S3Route for HandBack {
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
         let S3Request { input, headers, mut extensions, credentials, trailing_headers: trailers, .. } = request;
         let key_id = credentials.expect("the library refuses an unsigned request to a route").access_key;
-        extensions.insert(Signed { key_id, trailers: trailers.map(Trailers::OfLibrary) });
+        let (_, grant) = self.0.look_up(&key_id).await.map_err(denied)?;
+        extensions.insert(Signed { grant: Some(grant), trailers: trailers.map(Trailers::OfLibrary) });
         Ok(S3Response { extensions, ..S3Response::with_headers(input, headers) })
     }
 }

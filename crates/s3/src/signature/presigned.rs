@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{error::denied, screen};
 use http::request::Parts;
-use oncekv_access::Access;
+use oncekv_access::{Access, Grant};
 use s3s::{S3Error, S3Result, s3_error};
 use std::time::{Duration, SystemTime};
 
@@ -14,8 +14,7 @@ fn malformed(parameter: &str) -> S3Error {
     s3_error!(InvalidRequest, "a presigned URL needs a valid {parameter}")
 }
 
-/// Returns the id of the access key.
-pub async fn check(access: &Access, head: &Parts, now: SystemTime) -> S3Result<String> {
+pub async fn check(access: &Access, head: &Parts, now: SystemTime) -> S3Result<Grant> {
     let parameter = |name| screen::parameter(&head.uri, name).ok_or_else(|| malformed(name));
     if parameter("X-Amz-Algorithm")? != ALGORITHM {
         return Err(s3_error!(NotImplemented, "the only X-Amz-Algorithm is {ALGORITHM}"));
@@ -33,11 +32,11 @@ pub async fn check(access: &Access, head: &Parts, now: SystemTime) -> S3Result<S
         return Err(age::expired());
     }
     let (key_id, scope) = v4::split_credential(&credential, &date).ok_or_else(|| malformed("X-Amz-Credential"))?;
-    let (secret, _) = access.look_up(key_id).await.map_err(denied)?;
+    let (secret, grant) = access.look_up(key_id).await.map_err(denied)?;
     let (signed_headers, signature_hex) = (&parameter("X-Amz-SignedHeaders")?, &parameter("X-Amz-Signature")?);
     let claim = Claim { date: &date, scope, signed_headers, payload: payload::UNSIGNED, signature_hex };
     match claim.holds(head, &secret) {
-        true => Ok(key_id.into()),
+        true => Ok(grant),
         false => Err(s3_error!(SignatureDoesNotMatch, "the URL was not signed for this request, with these headers")),
     }
 }

@@ -9,7 +9,7 @@ use crate::{
 };
 use base64::prelude::*;
 use http::{HeaderValue, Uri, request::Parts};
-use oncekv_access::Access;
+use oncekv_access::{Access, Grant, Secret};
 use ring::hmac;
 use s3s::{S3Result, s3_error};
 use std::{collections::BTreeMap, time::SystemTime};
@@ -19,8 +19,7 @@ pub const V2_PARAMETERS: [&str; 3] = ["AWSAccessKeyId", "Expires", "Signature"];
 /// The headers that it covers beside Amazon's own, in the order in which it does.
 pub const V2_HEADERS: [&str; 2] = ["content-md5", "content-type"];
 
-/// Returns the id of the access key.
-pub async fn check(access: &Access, head: &Parts, address: &Address, now: SystemTime) -> S3Result<String> {
+pub async fn check(access: &Access, head: &Parts, address: &Address, now: SystemTime) -> S3Result<Grant> {
     // It doesn't cover a listing's prefix, so the URL's holder could list any other.
     if !address.names_object() {
         return Err(screen::use_version_4());
@@ -35,19 +34,23 @@ pub async fn check(access: &Access, head: &Parts, address: &Address, now: System
         Some(seconds) if seconds > MAX_PRESIGNED_SECONDS + age::SKEW.as_secs() => return Err(screen::lasts_too_long()),
         Some(_) => {}
     }
-    let (secret, _) = access.look_up(&key_id).await.map_err(denied)?;
-    let key = hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, secret.expose().as_bytes());
-    let (signature, rest) = (BASE64_STANDARD.decode(&*signature).unwrap_or_default(), signed_text(head, address));
+    let (secret, grant) = access.look_up(&key_id).await.map_err(denied)?;
+    let rest = signed_text(head, address);
     // As in version 4, a header that the signer left out is the sender's choice. A browser always sends a type.
     let [md5s, types] = V2_HEADERS.map(|name| [screen::text(&head.headers, name).unwrap_or_default(), ""]);
     let is_signed = |md5, kind| {
         let text = format!("{}\n{md5}\n{kind}\n{expires}\n{rest}", head.method);
-        hmac::verify(&key, text.as_bytes(), &signature).is_ok()
+        signs(&secret, &text, &signature)
     };
     match md5s.iter().any(|md5| types.iter().any(|kind| is_signed(md5, kind))) {
-        true => Ok(key_id.into_owned()),
+        true => Ok(grant),
         false => Err(s3_error!(SignatureDoesNotMatch, "the URL was not signed for this request")),
     }
+}
+
+pub fn signs(secret: &Secret, text: &str, signature_base64: &str) -> bool {
+    let key = hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, secret.expose().as_bytes());
+    hmac::verify(&key, text.as_bytes(), &BASE64_STANDARD.decode(signature_base64).unwrap_or_default()).is_ok()
 }
 
 pub fn is_v2(uri: &Uri) -> bool {

@@ -27,17 +27,24 @@ pub fn split_credential<'a>(credential: &'a str, date: &str) -> Option<(&'a str,
     (date.get(..8) == Some(day) && !region.contains('/')).then_some((key_id, scope))
 }
 
+pub fn signing_key(secret: &Secret, scope: &str) -> hmac::Key {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, ["AWS4", secret.expose()].concat().as_bytes());
+    let derive = |key, part: &str| hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, part.as_bytes()).as_ref());
+    scope.split('/').fold(key, derive)
+}
+
+pub fn signs(key: &hmac::Key, text: &str, signature_hex: &str) -> bool {
+    hex::decode(signature_hex).is_ok_and(|signature| hmac::verify(key, text.as_bytes(), &signature).is_ok())
+}
+
 impl Claim<'_> {
     pub fn holds(&self, head: &Parts, secret: &Secret) -> bool {
-        let Ok(signature) = hex::decode(self.signature_hex) else { return false };
-        let key = hmac::Key::new(hmac::HMAC_SHA256, ["AWS4", secret.expose()].concat().as_bytes());
-        let derive = |key, part: &str| hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, part.as_bytes()).as_ref());
-        let key = self.scope.split('/').fold(key, derive);
+        let key = signing_key(secret, self.scope);
         let (query, headers) = (canonical_query(head), canonical_headers(head, self.signed_headers));
         let is_signed = |path: &str| {
             let request = [head.method.as_str(), path, &query, &headers, self.signed_headers, self.payload].join("\n");
             let hash = hex::encode(digest::digest(&digest::SHA256, request.as_bytes()));
-            hmac::verify(&key, [ALGORITHM, self.date, self.scope, &hash].join("\n").as_bytes(), &signature).is_ok()
+            signs(&key, &[ALGORITHM, self.date, self.scope, &hash].join("\n"), self.signature_hex)
         };
         // Some signers take the path as they send it, with characters such as `=` left as they are.
         let path = head.uri.path();

@@ -132,7 +132,7 @@ impl Call<'_> {
     }
 
     async fn is_marked(&self, key: &Key) -> S3Result<bool> {
-        if self.versioning(&bucket_of(key)).await?.is_none() {
+        if self.grant.is_anonymous() || self.versioning(&bucket_of(key)).await?.is_none() {
             return Ok(false);
         }
         let newest = self.store.list(&self.caller, &Scan::of_versions(key.history()), 1).await?;

@@ -191,7 +191,7 @@ def test_a_signature_may_take_its_time_from_the_date_header(cluster, bucket):
 
 def test_the_rest_is_not_implemented(s3, bucket):
     assert "Status" not in s3.get_bucket_versioning(Bucket=bucket)
-    for extra in ({"ACL": "public-read"}, {"Tagging": "a=b"}, {"StorageClass": "GLACIER"}):
+    for extra in ({"ACL": "public-read"}, {"ServerSideEncryption": "aws:kms"}, {"StorageClass": "GLACIER"}):
         with refused("NotImplemented"):
             s3.put_object(Bucket=bucket, Key="a", **extra)
     with refused("NotImplemented"):

@@ -66,7 +66,8 @@ async fn too_much_is_refused_before_it_has_arrived() {
     assert_eq!(announce(with_trailer(&server, MAX_PUT_BYTES + 1, "")).await.outcome(), "400 EntityTooLarge");
     assert_eq!(announce(server.request("POST", "/docs?delete=")).await.outcome(), "400 MaxMessageLengthExceeded");
     let form = server.request("POST", "/docs").header("content-type", "multipart/form-data; boundary=x");
-    assert_eq!(announce(form).await.outcome(), "501 NotImplemented");
+    let form = form.body("x".repeat(30_000)).unsigned_header("content-length", MAX_PUT_BYTES + 1);
+    assert_eq!(form.send_as_it_is().await.outcome(), "400 MaxPostPreDataLengthExceededError");
     let endless_chunk = format!("ffffffff\r\n{}", "x".repeat(100_000));
     assert_eq!(announce(with_trailer(&server, 5, &endless_chunk)).await.outcome(), "400 IncompleteBody");
 }

@@ -101,6 +101,11 @@ async fn a_key_stays_within_its_role_and_prefix() {
         (&writer, "GET", "/docs?prefix=ann", "403 AccessDenied"),
         (&writer, "GET", "/docs?uploads=", "403 AccessDenied"),
         (&writer, "GET", "/aardvark?location=", "403 AccessDenied"),
+        (&reader, "DELETE", "/docs/ann/a?tagging=", "403 AccessDenied"),
+        (&writer, "DELETE", "/docs/bob/a?tagging=", "403 AccessDenied"),
+        (&writer, "GET", "/docs/bob/a?tagging=", "403 AccessDenied"),
+        (&writer, "GET", "/docs?policy=", "403 AccessDenied"),
+        (&writer, "DELETE", "/docs?policy=", "403 AccessDenied"),
         (&writer, "PUT", "/another", "403 AccessDenied"),
         (&writer, "DELETE", "/docs", "403 AccessDenied"),
     ];
@@ -125,4 +130,26 @@ async fn the_headers_that_a_content_network_adds_need_no_signature_and_are_not_s
     }
     let answer = server.get("/docs/a").await;
     assert_eq!((&*answer.body, answer.header("x-amz-cf-id")), ("text", None));
+}
+
+#[tokio::test]
+async fn only_an_owner_sets_or_restores_a_policy_and_a_copy_of_a_part_of_its_bucket_gets_none() {
+    let server = Server::start(Some(Credentials::generate()), None).await;
+    let (_, admin) = server.access.look_up(&server.admin.as_ref().unwrap().id).await.unwrap();
+    let statement = r#"{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::docs/*"}"#;
+    let (policy, buckets) = (format!(r#"{{"Statement":{statement}}}"#), server.s3.buckets());
+    assert_eq!(server.put("/docs?policy=", &policy).await.outcome(), "204");
+    for (role, outcome) in [(Role::ReadWrite, "403 AccessDenied"), (Role::Owner, "204")] {
+        let spec = KeySpec { name: String::new(), role, prefix: String::new(), bulk: false, expires_in_seconds: None };
+        let key = server.access.create_key(&admin, spec).await.unwrap().1;
+        assert_eq!(
+            server.request("PUT", "/docs?policy=").body(&*policy).signed_by(&key).send().await.outcome(),
+            outcome
+        );
+        let (_, grant) = server.access.look_up(&key.id).await.unwrap();
+        assert_eq!(buckets.check(&grant, &buckets.export().await.unwrap()).await.is_ok(), role == Role::Owner);
+    }
+    for (prefix, has_policy) in [("docs/", true), ("docs/ann/", false)] {
+        assert_eq!(buckets.export_for(&admin, prefix).await.unwrap().get().contains("GetObject"), has_policy);
+    }
 }

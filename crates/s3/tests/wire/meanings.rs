@@ -160,9 +160,9 @@ async fn a_header_that_holds_or_asks_for_nothing_is_taken() {
 }
 
 #[tokio::test]
-async fn an_empty_list_of_tags_is_taken_and_no_other() {
+async fn an_empty_list_of_tags_is_taken_and_no_invalid_one() {
     let server = Server::open().await;
-    for (tags, outcome) in [("", "200"), ("a=b", "501 NotImplemented")] {
+    for (tags, outcome) in [("", "200"), ("a=b", "200"), ("a=b&a=c", "400 InvalidTag")] {
         let put = server.request("PUT", "/docs/a").body("text");
         let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a");
         for write in [put, copy, server.request("POST", "/docs/c?uploads=")] {

@@ -17,6 +17,7 @@ mod lifecycles;
 mod listings;
 mod locks;
 mod objects;
+mod public;
 mod retries;
 mod rules;
 mod runtime;
@@ -83,6 +84,7 @@ impl Cluster {
         if objects {
             self.spawn_client(objects::race_on_objects);
             self.spawn_client(listings::list_versions_of_odd_names);
+            self.spawn_client(public::open_and_close_a_prefix);
             self.spawn_client(objects::race_puts_with_deletions_of_buckets);
         }
         if retries {

@@ -79,7 +79,9 @@ async fn write(client: &Client, key: &str, value: Option<Bytes>, condition: Cond
 /// It is not recorded, as it must never change the object's bytes.
 async fn change_metadata(client: &Client, key: &str) {
     let copy = Call::new("PUT", key).header("x-amz-copy-source", key).header("x-amz-metadata-directive", "REPLACE");
-    copy.header("x-amz-meta-serial", client.serial()).keyed(client).insist(client).await;
+    let copy = copy.header("x-amz-meta-serial", client.serial());
+    let call = if client.chance(50) { copy } else { Call::tagging(key, client.serial()) };
+    call.keyed(client).insist(client).await;
 }
 
 pub(super) async fn race_puts_with_deletions_of_buckets(client: Client) {

@@ -4,6 +4,7 @@ use super::{
     client::{Answer, Client, Exchange, Port},
     server::ADMIN_TOKEN,
 };
+use base64::prelude::*;
 use bytes::Bytes;
 use http::Request;
 use ring::{digest, hmac};
@@ -23,6 +24,12 @@ impl Call {
     pub fn new(method: &'static str, target: &str) -> Self {
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         Self { method, path: format!("/{path}"), query: query.into(), headers: BTreeMap::new(), body: Bytes::new() }
+    }
+
+    /// Gives the object one tag, with this value.
+    pub fn tagging(object: &str, value: u64) -> Self {
+        let body = format!("<Tagging><TagSet><Tag><Key>k</Key><Value>{value}</Value></Tag></TagSet></Tagging>");
+        Self::new("PUT", &format!("{object}?tagging=")).body(body.into())
     }
 
     pub fn header(mut self, name: &'static str, text: impl ToString) -> Self {
@@ -57,11 +64,7 @@ impl Call {
         let scope = format!("{}/us-east-1/s3/aws4_request", &time[..8]);
         let hash = hex::encode(digest::digest(&digest::SHA256, canonical.as_bytes()));
         let text = format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{hash}");
-        let (id, secret) = ADMIN_TOKEN.split_once('.').expect("it is a token");
-        let step = |key: Vec<u8>, part: &str| {
-            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), part.as_bytes()).as_ref().to_vec()
-        };
-        let signature = hex::encode(scope.split('/').chain([&*text]).fold(format!("AWS4{secret}").into(), step));
+        let (id, signature) = sign(&scope, &text);
         let credentials = format!("Credential={id}/{scope}, SignedHeaders={names}, Signature={signature}");
         headers.insert("authorization", format!("AWS4-HMAC-SHA256 {credentials}"));
         headers.remove("host");
@@ -78,6 +81,38 @@ impl Call {
     pub async fn insist(&self, client: &Client) -> Option<Answer> {
         client.insist(async || self.send(client).await).await
     }
+}
+
+/// Gives the admin key's id too.
+fn sign(scope: &str, text: &str) -> (&'static str, String) {
+    let (id, secret) = ADMIN_TOKEN.split_once('.').expect("it is a token");
+    let step = |key: Vec<u8>, part: &str| {
+        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), part.as_bytes()).as_ref().to_vec()
+    };
+    (id, hex::encode(scope.split('/').chain([text]).fold(format!("AWS4{secret}").into(), step)))
+}
+
+/// A form that puts a text, with an idempotency key.
+pub(super) fn form(client: &Client, bucket: &str, name: &str, text: &[u8]) -> Exchange {
+    let expiration = humantime::format_rfc3339_seconds(client.time_of_day() + crate::secs(86_400)).to_string();
+    let date = expiration.replace(['-', ':'], "");
+    let scope = format!("{}/us-east-1/s3/aws4_request", &date[..8]);
+    let credential = format!("{}/{scope}", sign(&scope, "").0);
+    let fields = [
+        ("bucket", bucket),
+        ("key", name),
+        ("x-amz-algorithm", "AWS4-HMAC-SHA256"),
+        ("x-amz-credential", &credential),
+        ("x-amz-date", &date),
+    ];
+    let policy = serde_json::json!({ "expiration": expiration, "conditions": [BTreeMap::from(fields)] });
+    let policy = BASE64_STANDARD.encode(policy.to_string());
+    let (signature, text) = (sign(&scope, &policy).1, String::from_utf8_lossy(text));
+    let parts = fields.into_iter().chain([("policy", &*policy), ("x-amz-signature", &signature), ("file", &text)]);
+    let part = |(name, text)| format!("--edge\r\nContent-Disposition: form-data; name={name}\r\n\r\n{text}\r\n");
+    let head = Request::post(format!("/{bucket}")).header("content-type", "multipart/form-data; boundary=edge");
+    let body = String::from_iter(parts.map(part)) + "--edge--\r\n";
+    Exchange::new(Port::S3, head.header("idempotency-key", client.serial()), body.into())
 }
 
 impl Answer {

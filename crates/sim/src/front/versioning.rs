@@ -1,4 +1,5 @@
 //! S3's versioning. An id names one version for good, `null` passes only to a new one, and no other version is destroyed.
+//! Each version keeps its own tags.
 
 use super::{
     PREFIX,
@@ -6,7 +7,7 @@ use super::{
     copies::await_newest_format,
     objects::create_bucket,
     rules::{destroy_all, set_rule},
-    s3::Call,
+    s3::{Call, form},
 };
 use crate::ms;
 use bytes::Bytes;
@@ -28,6 +29,7 @@ struct Version {
     id: Option<String>,
     /// `None` for a delete marker.
     body: Option<Bytes>,
+    tag: Option<u64>,
 }
 
 /// One object, which nobody else writes. Each method gives `None` if a call's outcome stays unknown.
@@ -66,12 +68,13 @@ impl Object<'_> {
         }
         self.switch().await?;
         loop {
-            let action = client.dice().within(0..12);
+            let action = client.dice().within(0..15);
             match action {
                 0 => self.switch().await?,
                 1..5 => self.put().await?,
                 5..7 => self.delete().await?,
                 7..9 => self.copy().await?,
+                9..12 => self.tag().await?,
                 _ => self.destroy().await?,
             }
             self.check().await?;
@@ -97,7 +100,26 @@ impl Object<'_> {
 
     async fn put(&mut self) -> Option<()> {
         let body = self.client.fresh_body(50);
-        self.write(self.call("PUT", None).body(body.clone()), Some(body)).await
+        if self.client.chance(70) {
+            return self.write(self.call("PUT", None).body(body.clone()), Some(body)).await;
+        }
+        let answer = self.client.insist_on(&form(self.client, &self.bucket, "a", &body)).await?;
+        assert_eq!(answer.status, 204, "wrong answer: a form got {answer:?}");
+        self.note_write(&answer, Some(body));
+        Some(())
+    }
+
+    async fn tag(&mut self) -> Option<()> {
+        if self.versions.first().is_some_and(|newest| newest.body.is_some()) {
+            let tag = self.client.serial();
+            self.succeed(Call::tagging(&format!("{}/a", self.bucket), tag)).await?;
+            self.versions[0].tag = Some(tag);
+        }
+        Some(())
+    }
+
+    fn tag_of(&self, id: &str) -> Option<u64> {
+        self.versions.iter().find(|version| version.id.as_deref() == Some(id))?.tag
     }
 
     async fn delete(&mut self) -> Option<()> {
@@ -107,11 +129,19 @@ impl Object<'_> {
     async fn copy(&mut self) -> Option<()> {
         let Some((id, Some(body))) = self.any_version() else { return Some(()) };
         let copy = self.call("PUT", None).header("x-amz-copy-source", format!("{}/a?versionId={id}", self.bucket));
-        self.write(copy, Some(body)).await
+        let tag = self.tag_of(&id);
+        self.write(copy, Some(body)).await?;
+        self.versions[0].tag = tag;
+        Some(())
     }
 
     async fn write(&mut self, call: Call, body: Option<Bytes>) -> Option<()> {
         let answer = self.succeed(call).await?;
+        self.note_write(&answer, body);
+        Some(())
+    }
+
+    fn note_write(&mut self, answer: &Answer, body: Option<Bytes>) {
         let id = answer.header("x-amz-version-id").unwrap_or(NULL);
         assert_eq!(id != NULL, self.mode == Mode::Enabled, "wrong id: {answer:?}, while {:?}", self.mode);
         if self.mode == Mode::Plain {
@@ -120,8 +150,7 @@ impl Object<'_> {
         } else if self.mode == Mode::Suspended {
             self.versions.retain(|older| older.id.as_deref() != Some(NULL));
         }
-        self.versions.insert(0, Version { id: (self.mode != Mode::Ruled).then(|| id.into()), body });
-        Some(())
+        self.versions.insert(0, Version { id: (self.mode != Mode::Ruled).then(|| id.into()), body, tag: None });
     }
 
     async fn destroy(&mut self) -> Option<()> {
@@ -152,6 +181,15 @@ impl Object<'_> {
         let answer = self.call("GET", Some(&id)).insist(self.client).await?;
         let is_right = if body.is_some() { answer.body == body } else { answer.status == 405 };
         assert!(is_right, "wrong id: {id} gave {answer:?}, beside {:?}", self.versions);
+        if body.is_some() {
+            let tags = self.succeed(Call::new("GET", &format!("{}/a?tagging=&versionId={id}", self.bucket))).await?;
+            let tag = tags.element("Value").and_then(|text| text.parse().ok());
+            assert!(
+                tags.body.is_none() || tag == self.tag_of(&id),
+                "wrong tags: {id} has {tag:?}, in {:?}",
+                self.versions
+            );
+        }
         Some(())
     }
 

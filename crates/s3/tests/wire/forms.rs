@@ -1,0 +1,99 @@
+//! Forms that no SDK would make.
+
+use crate::client::{Answer, Request, Server};
+use base64::prelude::*;
+use oncekv_types::{Format, Space};
+use ring::hmac;
+use s3s::dto::{Timestamp, TimestampFormat};
+use std::time::{Duration, SystemTime};
+
+const USUAL: &str = r#"{"bucket":"docs"},["starts-with","$key","in/"],["content-length-range",2,5]"#;
+
+fn policy(seconds_left: i64, conditions: &str) -> String {
+    let (now, mut time) = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs(), Vec::new());
+    let expiration = SystemTime::UNIX_EPOCH + Duration::from_secs(now.saturating_add_signed(seconds_left));
+    Timestamp::from(expiration).format(TimestampFormat::DateTime, &mut time).unwrap();
+    format!(r#"{{"expiration":"{}","conditions":[{conditions}]}}"#, str::from_utf8(&time).unwrap())
+}
+
+/// The signature's fields come first.
+fn form(server: &Server, policy: &str, fields: &[(&str, &str)]) -> Request {
+    let policy = BASE64_STANDARD.encode(policy);
+    let key = hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, b"oncekv");
+    let signature = BASE64_STANDARD.encode(hmac::sign(&key, policy.as_bytes()));
+    let signed = [("AWSAccessKeyId", "oncekv"), ("policy", &policy), ("signature", &signature)];
+    let part = |(name, text): &(&str, &str)| {
+        format!("--edge\r\nContent-Disposition: form-data; name=\"{name}\"; filename=\"up/f.txt\"\r\n\r\n{text}\r\n")
+    };
+    let body = String::from_iter(signed.iter().chain(fields).map(part)) + "--edge--\r\n";
+    server.request("POST", "/docs").unsigned_header("content-type", "multipart/form-data; boundary=edge").body(body)
+}
+
+async fn send(server: &Server, conditions: &str, fields: &[(&str, &str)]) -> Answer {
+    form(server, &policy(60, conditions), fields).send_as_it_is().await
+}
+
+#[tokio::test]
+async fn a_form_stores_nothing_that_its_policy_does_not_allow() {
+    let server = Server::open().await;
+    let (key, file, long) = (("key", "in/a"), ("file", "text"), "x".repeat(21 << 10));
+    let with = |more: &str| format!("{USUAL},{more}");
+    let (typed, copying) =
+        (with(r#"["starts-with","$Content-Type","image/"]"#), with(r#"{"x-amz-copy-source":"docs/b"}"#));
+    let cases: [(&str, &[_], _); 19] = [
+        (USUAL, &[("key", "out/a"), file], "403 AccessDenied"),
+        (USUAL, &[key, ("x-amz-meta-a", "b"), file], "403 AccessDenied"),
+        (USUAL, &[key, ("bucket", "other"), file], "403 AccessDenied"),
+        (r#"{"key":"in/a"}"#, &[key, file], "403 AccessDenied"),
+        (r#"{"key":"in/a"},{"bucket":"other"}"#, &[key, ("bucket", "other"), file], "403 AccessDenied"),
+        (&typed, &[key, file], "403 AccessDenied"),
+        (&typed, &[key, ("content-type", "image/png, text/html"), file], "403 AccessDenied"),
+        (&copying, &[key, ("x-amz-copy-source", "docs/b"), file], "501 NotImplemented"),
+        (&with(r#"{"acl":"public-read"}"#), &[key, ("acl", "public-read"), file], "501 NotImplemented"),
+        (&with(r#"["ends-with","$key","a"]"#), &[key, file], "400 InvalidPolicyDocument"),
+        (&with(r#"["content-length-range",0,99]"#), &[key, ("file", "longer")], "400 EntityTooLarge"),
+        (USUAL, &[key, ("x-amz-checksum-crc32", "AAAAAA=="), file], "400 BadDigest"),
+        (USUAL, &[key, ("file", "a")], "400 EntityTooSmall"),
+        (USUAL, &[key, ("KEY", "out/a"), file], "400 InvalidArgument"),
+        (USUAL, &[file, key], "400 InvalidArgument"),
+        (USUAL, &[key], "400 IncorrectNumberOfFilesInPostRequest"),
+        (USUAL, &[key, file, file], "400 IncorrectNumberOfFilesInPostRequest"),
+        (USUAL, &[key, ("x-ignore-a", &long), file], "400 MaxPostPreDataLengthExceededError"),
+        (&with(r#"{"redirect":"javascript:a"}"#), &[key, ("redirect", "javascript:a"), file], "400 InvalidArgument"),
+    ];
+    for (index, (conditions, fields, outcome)) in cases.into_iter().enumerate() {
+        assert_eq!(send(&server, conditions, fields).await.outcome(), outcome, "case {index}");
+    }
+    let timed = |seconds_left| form(&server, &policy(seconds_left, USUAL), &[key, file]);
+    for (request, outcome) in [
+        (timed(-5), "403 AccessDenied"),
+        (timed(8 * 86_400), "400 InvalidPolicyDocument"),
+        (timed(60).tamper(|body| body.replacen("eyJ", "ICB7I", 1)), "403 SignatureDoesNotMatch"),
+        (timed(60).tamper(|body| body.replace("\r\n--edge--\r\n", "")), "400 MalformedPOSTRequest"),
+        (timed(60).unsigned_header("if-none-match", "*"), "501 NotImplemented"),
+        (timed(60).unsigned_header("origin", "http://a.example"), "403 AccessDenied"),
+    ] {
+        assert_eq!(request.send_as_it_is().await.outcome(), outcome);
+    }
+    server.outlook.send_modify(|outlook| outlook.format = Format::SIXTH);
+    assert_eq!(timed(60).send_as_it_is().await.outcome(), "409 OldFormat");
+    assert_eq!(server.keys_in(Space::User), 0);
+}
+
+#[tokio::test]
+async fn a_form_takes_its_name_from_its_file_and_ignores_what_follows_that() {
+    let server = Server::open().await;
+    let fields = [("Key", "in/${filename}"), ("file", "\r\n--e"), ("key", "out/a")];
+    assert_eq!(send(&server, USUAL, &fields).await.outcome(), "204");
+    assert_eq!((&*server.get("/docs/in/f.txt").await.body, server.keys_in(Space::User)), ("\r\n--e", 1));
+}
+
+/// Neither sends all that it announces, so each would hang if the server waited for it.
+#[tokio::test]
+async fn a_form_is_refused_before_its_file_has_arrived() {
+    let server = Server::open().await;
+    for (name, outcome) in [("out/a", "403 AccessDenied"), ("in/a", "400 EntityTooLarge")] {
+        let form = form(&server, &policy(60, USUAL), &[("key", name), ("file", "too long a file")]);
+        assert_eq!(form.unsigned_header("content-length", 1 << 30).send_as_it_is().await.outcome(), outcome);
+    }
+}
