@@ -46,6 +46,10 @@ impl Checkpoints {
         &self.last
     }
 
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failed
     }

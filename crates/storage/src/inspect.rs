@@ -4,12 +4,13 @@
 
 use crate::{
     Result,
-    disk::{Disk, DiskError, FileId, Job},
+    disk::{Disk, DiskError, FileId},
     format::{self, Table, rows::ExtentRow},
     index::{Index, View},
     log::{replay::find_batches, seal},
     model::{Checkpoint, Extent, Record, Site},
     read::{assemble, cut},
+    stopped::Devices,
 };
 use bytes::Bytes;
 use oncekv_types::{Fingerprint, Key, Span, Value};
@@ -54,7 +55,8 @@ impl Inspection {
         let index = Index::new(disk.tables());
         let last = index.view().checkpoint()?;
         self.checkpoint = last.number;
-        self.check_files(disk, &last)?;
+        let devices = Devices::find(disk, last.drives.as_ref());
+        self.check_files(disk, &devices, &last)?;
 
         let (mut step, mut step_bytes) = (Vec::new(), 0);
         for row in index.view().items(&Span::all()) {
@@ -63,16 +65,17 @@ impl Inspection {
             step_bytes += record.item.stored_bytes();
             step.push((key, record));
             if step.len() == STEP_VALUES || step_bytes >= STEP_BYTES {
-                self.check_values(disk, std::mem::take(&mut step))?;
+                self.check_values(&devices, std::mem::take(&mut step))?;
                 step_bytes = 0;
                 progress(self);
             }
         }
-        self.check_values(disk, step)
+        self.check_values(&devices, step)
     }
 
-    fn check_files(&mut self, disk: &dyn Disk, last: &Checkpoint) -> Result<()> {
-        let (values, others): (Vec<_>, Vec<_>) = disk.files()?.into_iter().partition(|it| it.file.segment().is_some());
+    fn check_files(&mut self, disk: &dyn Disk, devices: &Devices, last: &Checkpoint) -> Result<()> {
+        let (values, others): (Vec<_>, Vec<_>) =
+            devices.files()?.into_iter().partition(|it| it.file.segment().is_some());
         self.value_files = values.len() as u64;
         self.value_file_bytes = values.iter().map(|info| info.backed_bytes).sum();
 
@@ -110,9 +113,9 @@ impl Inspection {
         Ok(())
     }
 
-    fn check_values(&mut self, disk: &dyn Disk, step: Vec<(Key, Record)>) -> Result<()> {
+    fn check_values(&mut self, devices: &Devices, step: Vec<(Key, Record)>) -> Result<()> {
         let regions: Vec<_> = step.iter().flat_map(|(_, record)| extents(record)).map(Extent::region).collect();
-        let mut regions = disk.run(Job::Read(regions.into())).into_regions()?.into_iter();
+        let mut regions = devices.read(regions)?.into_iter();
         for (key, record) in step {
             self.keys += 1;
             self.live_bytes += record.item.size_bytes();

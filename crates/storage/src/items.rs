@@ -344,16 +344,23 @@ impl Items<'_> {
 
     /// A blob that has died since it was located is not damaged: its blocks may have been written again.
     pub fn mark_damaged(&mut self, blob: &Located, cause: &str) -> Result<()> {
+        if self.mark_lost(blob)? {
+            let region = blob.place().extents().first().map(Extent::region);
+            tracing::warn!(key = ?blob.key, ?region, cause, "a value is damaged, and will be repaired from a peer");
+            self.health.on_damage(&blob.key);
+        }
+        Ok(())
+    }
+
+    /// Lists it for repair. Returns whether it has: not if it is listed already, or has died since it was located.
+    pub fn mark_lost(&mut self, blob: &Located) -> Result<bool> {
         let intact = |old: &Record| old.slot(blob.version).is_some_and(|slot| !slot.needs_repair());
-        let Some(old) = self.unchanged(blob)?.filter(intact) else { return Ok(()) };
-        let region = blob.place().extents().first().map(Extent::region);
-        tracing::warn!(key = ?blob.key, ?region, cause, "a value is damaged, and will be repaired from a peer");
-        self.health.on_damage(&blob.key);
+        let Some(old) = self.unchanged(blob)?.filter(intact) else { return Ok(false) };
         // It may have been shared since it was located.
         let slot = old.slot(blob.version).expect("it is unchanged");
         let new = old.with_slot(blob.version, Slot { damaged: true, ..slot.clone() });
         self.replace(&blob.key, Some(&old), Some(new));
-        Ok(())
+        Ok(true)
     }
 
     pub fn replace(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) {

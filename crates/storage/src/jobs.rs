@@ -1,6 +1,6 @@
 //! The jobs that the disk has been given, and who is waiting for each.
 
-use crate::disk::{FileId, Job, JobId, Output, Run, SegmentId, Work};
+use crate::disk::{DriveNumber, FileId, Job, JobId, Output, Run, SegmentId, Work};
 use itertools::Itertools;
 use std::{collections::BTreeMap, ops::Range};
 
@@ -44,6 +44,33 @@ pub enum Task {
     Search(Chore),
     ReadFor(Chore),
     WriteFor(Chore),
+    /// One device's share of a read.
+    ReadPart,
+    Cold(ColdTask),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColdTask {
+    /// The stages of a move to a drive.
+    Find(Finder),
+    ReadToMove(Finder),
+    Append(DriveNumber),
+    /// Any other change to a drive, or its listing.
+    Errand(DriveNumber),
+    FindLost,
+    FindToScrub(DriveNumber),
+    ReadToScrub(DriveNumber),
+}
+
+/// Who has found blobs to move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finder {
+    /// The coldest on flash.
+    Sweep,
+    /// Any on flash, a file at a time.
+    Hurry,
+    /// Those of a file on this drive.
+    Drive(DriveNumber),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +119,18 @@ impl Jobs {
         self.running.insert(id, (task, writes, self.running_bytes));
         self.unsent.push((id, job));
         id
+    }
+
+    /// For a job that writes nothing, and can't begin yet. It counts as running. [`Jobs::send`] must follow.
+    pub fn reserve(&mut self, task: Task) -> JobId {
+        self.started += 1;
+        self.running.insert(JobId(self.started), (task, Written::default(), self.running_bytes));
+        JobId(self.started)
+    }
+
+    pub fn send(&mut self, reserved: JobId, job: Job) {
+        assert!(self.is_running(reserved), "{reserved:?} was not reserved");
+        self.unsent.push((reserved, job));
     }
 
     fn cost(&mut self, runs: &[Run]) -> Written {

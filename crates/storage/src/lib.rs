@@ -14,19 +14,21 @@
 //! |---|---|
 //! | `store`, `import`, `inspect` | Nothing: [`Store`] passes each call on to the owners |
 //! | `salvage`, `unlisted`, `checkup` | The record of what a damaged index has lost; the blobs that it no longer lists; how far the check of the files has got |
+//! | `cold`, `stopped` | The drives, and the blobs on their way to them; where a stopped node's drives are |
 //! | `cleanup` | How far the scrub, joining and sorting have got, what space to give back, and when to merge an index that is short of room |
 //! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
 //! | `garbage`, `read`, `rewrite`, `lookahead` | Dead extents and pins; the cache and reads; copies being written; records that entries will replace |
 //! | `space` | The segments, their holes and their files |
 //! | `index`, `budget`, `checkpoint`, `room`, `ledger` | Changes to the index; the disk's time; when to checkpoint; who waits; the room that entries are promised |
 //! | `format`, `jobs` | The bytes of records; the jobs under way |
-//! | `model`, [`disk`], `settings` | Nothing: plain values |
+//! | `model`, [`disk`], `drive`, `settings` | Nothing: plain values |
 
 mod budget;
 mod changes;
 mod checkpoint;
 mod checkup;
 mod cleanup;
+mod cold;
 pub mod disk;
 mod drive;
 mod format;
@@ -47,12 +49,14 @@ mod room;
 mod salvage;
 mod settings;
 mod space;
+mod stopped;
 mod store;
 mod unlisted;
 mod work;
 
 pub use budget::Duty;
 pub use cleanup::squeeze::Claim;
+pub use cold::DrivePolicy;
 pub use format::NodeTable;
 pub use garbage::PinId;
 pub use index::{Glimpse, LookedUp, View, note_rows_visited, rows_visited};
@@ -65,7 +69,8 @@ pub use read::Reading;
 pub use room::Room;
 pub use salvage::Loss;
 pub use settings::{ColdSettings, Settings};
-pub use store::{DrivePolicy, Erasing, Finished, Store};
+pub use stopped::owns_drive;
+pub use store::{Erasing, Finished, Store};
 pub use unlisted::{Remnant, read_remnants, unlisted_keys};
 
 pub type Result<T> = std::result::Result<T, disk::DiskError>;

@@ -13,6 +13,7 @@ use crate::{
     model::Extent,
     read::cut,
     salvage::{Loss, has_extent},
+    stopped::Devices,
 };
 use bytes::Bytes;
 use itertools::Itertools;
@@ -21,7 +22,7 @@ use oncekv_types::Key;
 const ROWS_PER_TICK: usize = 1024;
 
 pub struct Unlisted {
-    /// Segments with lower numbers are kept.
+    /// Segments with lower numbers are kept, and all on drives.
     kept_below: Option<u32>,
     /// The first row that has yet to be removed, if any may be left.
     next_row: Option<Bytes>,
@@ -44,7 +45,7 @@ impl Unlisted {
 
     /// Notes whose a kept blob was.
     pub fn add(&mut self, index: &mut Index, extent: Extent, key: &Key) {
-        assert!(Some(extent.segment.number) < self.kept_below, "{extent:?} is not kept");
+        assert!(is_kept(extent.segment, self.kept_below), "{extent:?} is not kept");
         let row = ExtentRow { len_bytes: extent.len_bytes, key: key.raw().into() };
         index.insert(Table::Unlisted, &format::extent_key(extent.segment, extent.offset_bytes), &row);
         self.next_row = Some(Bytes::new());
@@ -65,6 +66,10 @@ impl Unlisted {
         self.next_row = rows.next().transpose()?.map(|(at, _)| at);
         Ok(())
     }
+}
+
+fn is_kept(id: SegmentId, kept_below: Option<u32>) -> bool {
+    kept_below.is_some_and(|below| id.number < below || id.is_cold())
 }
 
 /// The keys that had the kept blobs, each after the name of its row, from that name on. A key may come several times.
@@ -92,9 +97,10 @@ pub fn read_remnants<E: From<DiskError>>(
     mut take: impl FnMut(Remnant) -> std::result::Result<(), E>,
 ) -> std::result::Result<(), E> {
     let index = Index::new(disk.tables());
-    let (kept_below, loss) = (index.view().checkpoint()?.kept_below, Loss::load(index.view())?);
-    for FileInfo { file, len_bytes, .. } in disk.files()? {
-        let Some(segment) = file.segment().filter(|segment| Some(segment.number) < kept_below) else { continue };
+    let (last, loss) = (index.view().checkpoint()?, Loss::load(index.view())?);
+    let (kept_below, devices) = (last.kept_below, Devices::find(disk, last.drives.as_ref()));
+    for FileInfo { file, len_bytes, .. } in devices.files()? {
+        let Some(segment) = file.segment().filter(|&segment| is_kept(segment, kept_below)) else { continue };
         let (mut named, live) =
             (extents(index.view(), Table::Unlisted, segment)?, extents(index.view(), Table::Extents, segment)?);
         let known = named.iter().chain(&live).map(|(extent, _)| *extent);
@@ -105,7 +111,11 @@ pub fn read_remnants<E: From<DiskError>>(
         }
         let named = named.into_iter().map(|(extent, key)| (extent, Some(key)));
         for (extent, key) in named.chain(unnamed.into_iter().map(|extent| (extent, None))) {
-            let Some(blocks) = read_what_is_left(disk, extent.region())? else { continue };
+            let blocks = match segment.is_cold() {
+                true => devices.read(vec![extent.region()])?.remove(0).ok(),
+                false => read_what_is_left(disk, extent.region())?,
+            };
+            let Some(blocks) = blocks else { continue };
             let bytes = cut(&blocks, extent.blocks(), extent);
             if key.is_some() || bytes.iter().any(|&byte| byte != 0) {
                 take(Remnant { key, file, offset_bytes: extent.offset_bytes, bytes })?;

@@ -13,7 +13,7 @@
 mod join;
 mod release;
 mod scrub;
-mod search;
+pub mod search;
 mod sort;
 pub mod squeeze;
 mod stretches;
@@ -56,13 +56,15 @@ pub struct Tools<'a> {
     pub index_awaits_merge: bool,
     /// Some keys still point at a blob that has been copied. A search would find it again.
     pub is_repointing: bool,
+    /// Blobs are moving to drives, so what is rewritten on flash would soon be written again.
+    pub is_moving_to_drives: bool,
 }
 
 impl Tools<'_> {
     /// A snapshot keeps the old copy of a blob that moves. Cleanup stops long before that could break it.
     /// The index keeps its old rows too, until it is merged.
     fn may_move(&self) -> bool {
-        self.pinned_bytes <= self.space.available_bytes() / 8 && !self.index_awaits_merge
+        self.pinned_bytes <= self.space.available_bytes() / 8 && !self.index_awaits_merge && !self.is_moving_to_drives
     }
 
     /// Whether the log's holes can take this much beside what they are promised to.

@@ -5,17 +5,18 @@
 
 use crate::{
     Result,
-    disk::BLOCK_BYTES,
-    index::View,
+    disk::{BLOCK_BYTES, SegmentId},
+    index::{Index, Live, SegmentView, View},
     model::{Extent, Located},
     owners,
 };
 use oncekv_types::{Key, Span};
+use std::collections::VecDeque;
 
 /// Keys that follow each other.
 #[derive(Default)]
 pub struct Window {
-    /// Those that are on disk, and intact. A shared one comes only under the least of its keys.
+    /// Those that are on flash, and intact. A shared one comes only under the least of its keys.
     pub blobs: Vec<Located>,
     /// When each key was written.
     pub modified_unix_ms: Vec<u64>,
@@ -34,7 +35,7 @@ pub fn window(view: &View, start: Key, limit_bytes: u64) -> Result<Window> {
             break;
         }
         window.modified_unix_ms.push(record.item.modified_unix_ms);
-        for blob in record.locate_all(&key).filter(|blob| !blob.slot.damaged && blob.place().disk_bytes() > 0) {
+        for blob in record.locate_all(&key).filter(|blob| !blob.slot.damaged && blob.place().is_on_flash()) {
             if !owners::is_borrowed(view, &key, &blob.slot)? {
                 bytes += blob.place().disk_bytes();
                 window.blobs.push(blob);
@@ -42,6 +43,65 @@ pub fn window(view: &View, start: Key, limit_bytes: u64) -> Result<Window> {
         }
     }
     Ok(window)
+}
+
+/// The intact blobs that a file has left.
+pub struct Tenants {
+    pub id: SegmentId,
+    /// A sparse file is read in key order. A well-filled one takes far fewer reads from front to back.
+    in_key_order: bool,
+    /// Until a search has listed its extents.
+    unlisted: Option<SegmentView>,
+    left: VecDeque<Live>,
+    pub has_damage: bool,
+}
+
+impl Tenants {
+    pub fn new(index: &Index, id: SegmentId, in_key_order: bool) -> Self {
+        Self { id, in_key_order, unlisted: Some(index.segment(id)), left: VecDeque::new(), has_damage: false }
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.unlisted.is_some() || !self.left.is_empty()
+    }
+
+    /// Runs off the loop.
+    pub fn next_blobs(&mut self, view: &View, limit_bytes: u64) -> Result<Vec<Located>> {
+        if let Some(segment) = self.unlisted.take() {
+            let mut extents = segment.live_extents()?;
+            if self.in_key_order {
+                extents.sort_by(|(_, a), (_, b)| a.cmp(b));
+            }
+            self.left = extents.into();
+        }
+        // A read of a drive takes the gaps too.
+        let first = self.left.front().filter(|_| self.id.is_cold()).map(|(extent, _)| u64::from(extent.offset_bytes));
+        let is_near =
+            |(extent, _): &mut Live| first.is_none_or(|it| u64::from(extent.offset_bytes) <= it + 2 * limit_bytes);
+        let (mut blobs, mut bytes) = (Vec::<Located>::new(), 0);
+        while bytes < limit_bytes
+            && let Some((extent, key)) = self.left.pop_front_if(is_near)
+        {
+            let Some(blob) = tenant(view, extent, &key)? else { continue };
+            if blob.slot.damaged {
+                self.has_damage = true;
+            } else if first_extent_in(self.id, &blob) == extent {
+                bytes += disk_bytes([&blob]);
+                blobs.push(blob);
+            }
+        }
+        Ok(blobs)
+    }
+
+    /// Leaves these blobs for the next step.
+    pub fn put_back(&mut self, blobs: Vec<Located>) {
+        blobs.into_iter().rev().for_each(|blob| self.left.push_front((first_extent_in(self.id, &blob), blob.key)));
+    }
+}
+
+/// It stands for the blob, which may have several in the file.
+fn first_extent_in(id: SegmentId, blob: &Located) -> Extent {
+    *blob.place().extents().iter().find(|extent| extent.segment == id).expect("it was found in that file")
 }
 
 /// The key's blob that has this extent, if it still does.

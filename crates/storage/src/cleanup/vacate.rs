@@ -3,72 +3,26 @@
 //! A file is emptied if it is sparse, or if it is *in the way*: a sorted file is worth having only in one piece on
 //! the device, so when there is little room for the next, a whole file goes.
 
-use super::{
-    Tools,
-    search::{disk_bytes, tenant},
-};
+use super::{Tools, search::Tenants};
 use crate::{
     Result,
     budget::User,
     disk::{Output, SegmentId},
-    index::{Live, SegmentView, View},
     jobs::{Chore, Task},
-    model::{Extent, Located},
+    model::Located,
     space::{Segment, Space},
 };
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 const SPARSE_PERCENT: u64 = 25;
 /// A file whose holes have been given back costs no space, and overwrites empty it for nothing.
 const SPARSE_UNDER_TRAFFIC_PERCENT: u64 = 3;
 
-/// A file being emptied.
-struct Emptying {
-    id: SegmentId,
-    /// A sparse file is read in key order. A well-filled one takes far fewer reads from front to back.
-    in_key_order: bool,
-    /// Until a search has listed its extents.
-    unlisted: Option<SegmentView>,
-    left: VecDeque<Live>,
-    has_damage: bool,
-}
-
-impl Emptying {
-    /// Runs off the loop.
-    fn next_blobs(&mut self, view: &View, limit_bytes: u64) -> Result<Vec<Located>> {
-        if let Some(segment) = self.unlisted.take() {
-            let mut extents = segment.live_extents()?;
-            if self.in_key_order {
-                extents.sort_by(|(_, a), (_, b)| a.cmp(b));
-            }
-            self.left = extents.into();
-        }
-        let (mut blobs, mut bytes) = (Vec::<Located>::new(), 0);
-        while bytes < limit_bytes
-            && let Some((extent, key)) = self.left.pop_front()
-        {
-            let Some(blob) = tenant(view, extent, &key)? else { continue };
-            if blob.slot.damaged {
-                self.has_damage = true;
-            } else if first_extent_in(self.id, &blob) == extent {
-                bytes += disk_bytes([&blob]);
-                blobs.push(blob);
-            }
-        }
-        Ok(blobs)
-    }
-}
-
-/// It stands for the blob, which may have several in the file.
-fn first_extent_in(id: SegmentId, blob: &Located) -> Extent {
-    *blob.place().extents().iter().find(|extent| extent.segment == id).expect("it was found in that file")
-}
-
 #[derive(Default)]
 pub struct Vacate {
     /// A search takes it along.
-    emptying: Option<Emptying>,
-    search: Option<Output<(Emptying, Result<Vec<Located>>)>>,
+    emptying: Option<Tenants>,
+    search: Option<Output<(Tenants, Result<Vec<Located>>)>>,
     /// A file that was retired to make way, and whose holes have not been punched as it is about to go.
     in_the_way: Option<SegmentId>,
     /// Files emptied since the walk last moved anything. It is limited, as large values can leave each new file as
@@ -111,8 +65,7 @@ impl Vacate {
 
     /// Leaves these blobs for the next step.
     pub fn put_back(&mut self, blobs: Vec<Located>) {
-        let Some(Emptying { id, left, .. }) = &mut self.emptying else { unreachable!("none were found") };
-        blobs.into_iter().rev().for_each(|blob| left.push_front((first_extent_in(*id, &blob), blob.key)));
+        self.emptying.as_mut().expect("they were found in it").put_back(blobs);
     }
 
     /// The walk has moved something, so making way has paid.
@@ -157,22 +110,14 @@ impl Vacate {
         wanted.then(|| space.emptiest_spare(10, keep_bytes, demand.promised_bytes)).flatten()
     }
 
-    fn choose_file(&mut self, sorting: bool, tools: &mut Tools) -> Option<Emptying> {
-        let index = tools.index;
-        let emptying = |id, in_key_order| Emptying {
-            id,
-            in_key_order,
-            unlisted: Some(index.segment(id)),
-            left: VecDeque::new(),
-            has_damage: false,
-        };
+    fn choose_file(&mut self, sorting: bool, tools: &mut Tools) -> Option<Tenants> {
         if let Some(id) = self.sparsest(tools) {
-            return Some(emptying(id, true));
+            return Some(Tenants::new(tools.index, id, true));
         }
         let id = self.file_in_the_way(tools).filter(|_| sorting)?;
         tools.space.retire(id);
         (self.in_the_way, self.ways_made) = (Some(id), self.ways_made + 1);
-        Some(emptying(id, false))
+        Some(Tenants::new(tools.index, id, false))
     }
 }
 

@@ -65,6 +65,7 @@ fn checkpoint() -> Checkpoint {
         borrowed_bytes: 0,
         lost_batches: false,
         kept_below: None,
+        drives: None,
         annexes: Vec::new(),
         number: 1,
         epoch: Epoch(3),
@@ -182,6 +183,35 @@ fn a_checkpoint_says_that_the_journal_is_sealed() {
         encode(&CheckpointRow::from(&checkpoint)),
         rows::checkpoint
     ));
+}
+
+#[test]
+fn a_checkpoint_names_its_drives_and_a_label_its_folder() {
+    use crate::{
+        disk::{DriveNumber, Label, Owner},
+        model::{KnownDrive, KnownDrives},
+    };
+    let number = DriveNumber(2);
+    let drive = KnownDrive {
+        id: Some(3),
+        path: "/hdd".into(),
+        capacity_bytes: 4,
+        next_file: 5,
+        purges: 6,
+        scrub_from: 7,
+        is_ahead: true,
+        ..KnownDrive::new(number)
+    };
+    let checkpoint = Checkpoint { drives: Some(KnownDrives { folder: 1, drives: vec![drive] }), ..checkpoint() };
+    let label = Label { id: 3, owner: Some(Owner { folder: 1, number }), purges: 6 };
+    let own = Slot::new(Place::blocks([(SegmentId::cold(number, 4), 1, 2)]), 8);
+    let record = Record { own, ..records()[0].clone() };
+    let lines = [
+        row("checkpoint", &checkpoint, encode(&CheckpointRow::from(&checkpoint)), rows::checkpoint),
+        row("label", &label, encode(&label), |bytes| super::decode(bytes)),
+        row("record", &record, encode(&RecordRow::from(&record)), rows::record),
+    ];
+    insta::assert_snapshot!(lines.join("\n"));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::{FORMAT, decode, place};
 use crate::{
     Result,
     disk::{DiskError, SegmentId},
-    model::{Annex, Checkpoint, Entry, GroupLog, JournalPoint, Place, Placed, Record, Slot},
+    model::{Annex, Checkpoint, Entry, GroupLog, JournalPoint, KnownDrives, Place, Placed, Record, Slot},
 };
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
@@ -215,6 +215,9 @@ pub struct CheckpointRow {
     /// Format 5.
     #[n(14)]
     borrowed_bytes: Option<u64>,
+    /// Format 7.
+    #[n(15)]
+    drives: Option<KnownDrives>,
 }
 
 impl From<&Checkpoint> for CheckpointRow {
@@ -233,6 +236,7 @@ impl From<&Checkpoint> for CheckpointRow {
             kept_below: checkpoint.kept_below,
             is_sealed: checkpoint.is_sealed.then_some(true),
             borrowed_bytes: Some(checkpoint.borrowed_bytes).filter(|&bytes| bytes > 0),
+            drives: checkpoint.drives.clone(),
             annexes: (!checkpoint.annexes.is_empty())
                 .then(|| checkpoint.annexes.iter().map(|annex| place::segment_code(annex.segment)).collect()),
             annexes_seen_bytes: Option::from_iter(checkpoint.annexes.iter().map(|annex| annex.seen_bytes))
@@ -247,6 +251,9 @@ pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
         return Err(DiskError::Malformed(format!("the data is in format {format}, and this release reads {FORMAT}")));
     }
     let row: CheckpointRow = decode(bytes)?;
+    if row.drives.iter().flat_map(|known| &known.drives).any(|it| !it.is_in_range()) {
+        return Err(DiskError::Malformed("a drive's numbers are out of range".into()));
+    }
     let mut seen_bytes = row.annexes_seen_bytes.into_iter().flatten();
     let annex = |code| Ok(Annex { segment: segment(code)?, seen_bytes: seen_bytes.next() });
     Ok(Checkpoint {
@@ -261,6 +268,7 @@ pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
         borrowed_bytes: row.borrowed_bytes.unwrap_or_default(),
         lost_batches: row.lost_batches.unwrap_or_default(),
         kept_below: row.kept_below,
+        drives: row.drives,
         annexes: row.annexes.into_iter().flatten().map(annex).collect::<Result<_>>()?,
     })
 }

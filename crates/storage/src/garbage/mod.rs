@@ -42,7 +42,9 @@ pub struct Garbage {
     in_checkpoint: Vec<Extent>,
     /// Each waits for the reads up to a job.
     unread: VecDeque<(JobId, Vec<Extent>)>,
-    /// In all three.
+    /// The same for those on drives. A read that hangs on a drive must not hold up the flash.
+    unread_on_drives: VecDeque<(JobId, Vec<Extent>)>,
+    /// On flash, in all of these.
     dying_bytes: u64,
     freed: Freed,
 }
@@ -65,7 +67,7 @@ impl Garbage {
         for extent in extents.iter().filter(|&&extent| self.pins.shared.bury(extent)) {
             self.buried.push(*extent);
             self.buried_bytes += u64::from(extent.len_bytes);
-            self.dying_bytes += u64::from(extent.len_bytes);
+            self.dying_bytes += extent.flash_bytes();
         }
     }
 
@@ -95,7 +97,7 @@ impl Garbage {
     }
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        let unread = self.unread.iter().flat_map(|(_, extents)| extents);
+        let unread = self.unread.iter().chain(&self.unread_on_drives).flat_map(|(_, extents)| extents);
         let mut shared = self.pins.shared.clone();
         let pinned = self.pins.extents().filter(move |&extent| shared.bury(extent));
         self.buried.iter().chain(&self.in_checkpoint).chain(unread).copied().chain(pinned)
@@ -119,6 +121,19 @@ impl Garbage {
 
     pub fn oldest_pin(&self) -> Option<PinId> {
         self.pins.oldest()
+    }
+
+    /// The last batch that was synced when the oldest pin was made.
+    pub fn oldest_pinned_batch(&self) -> Option<u64> {
+        self.pins.oldest_batch()
+    }
+
+    /// For drives that have run out of room.
+    pub fn break_pin_on_drives(&mut self) {
+        if let Some(id) = self.pins.oldest_on_drives() {
+            self.pins.unpin(id);
+            self.pins_broken_total += 1;
+        }
     }
 
     pub fn unpin(&mut self, id: PinId) {
@@ -182,6 +197,8 @@ impl Garbage {
             total_bytes(&self.buried),
             "what died during a checkpoint waits for the next"
         );
+        let cold = self.in_checkpoint.split_off(self.in_checkpoint.partition_point(|it| !it.segment.is_cold()));
+        self.unread_on_drives.extend((!cold.is_empty()).then_some((last_job, cold)));
         let mut length = 0;
         let is_same_step = |one: &Extent, next: &Extent| {
             length = if length < RELEASED_AT_ONCE || one.adjoins(next) { length + 1 } else { 0 };
@@ -192,7 +209,16 @@ impl Garbage {
         );
     }
 
-    /// `oldest_read` gives the oldest read that is under way. It takes only one step if it `is_called_again` soon.
+    /// `oldest_read` gives the oldest read that is under way on a drive.
+    pub fn release_on_drives(&mut self, oldest_read: Option<JobId>, accounts: &mut Space) {
+        while let Some((_, dead)) =
+            self.unread_on_drives.pop_front_if(|(last, _)| oldest_read.is_none_or(|it| it > *last))
+        {
+            dead.chunk_by(Extent::adjoins).for_each(|run| accounts.release(run));
+        }
+    }
+
+    /// `oldest_read` gives the oldest read that is under way on flash. It takes only one step if it `is_called_again` soon.
     pub fn release(&mut self, oldest_read: impl Fn() -> Option<JobId>, is_called_again: bool, space: &mut Space) {
         let steps =
             std::iter::from_fn(|| self.unread.pop_front_if(|(last, _)| oldest_read().is_none_or(|it| it > *last)));

@@ -3,6 +3,8 @@
 //! A write is never compared with the pins. While there are any, dead extents are only listed. Now and then a job
 //! *sifts* the list: each extent goes to the newest pin that needs it, or is let go. When a pin ends, its extents
 //! are listed again.
+//!
+//! Counts of bytes are of the flash alone.
 
 use super::shared::SharedExtents;
 use crate::{
@@ -63,7 +65,7 @@ struct List {
 
 impl List {
     fn push(&mut self, dead: Dead) {
-        self.bytes += if dead.lives_on { 0 } else { u64::from(dead.extent.len_bytes) };
+        self.bytes += if dead.lives_on { 0 } else { dead.extent.flash_bytes() };
         self.dead.push(dead);
     }
 
@@ -151,12 +153,12 @@ impl Pins {
 
     /// Returns by how much that changes their cost.
     fn set_held(&mut self, list: &List, is_held: bool) -> u64 {
-        list.extents().filter(|&it| self.shared.set_held(it, is_held)).map(|it| u64::from(it.len_bytes)).sum()
+        list.extents().filter(|&it| self.shared.set_held(it, is_held)).map(|it| it.flash_bytes()).sum()
     }
 
     /// Takes a dead extent, unless no pin can need it. The index had pointed at it since `since_batch`.
     pub fn take(&mut self, key: &Key, extent: Extent, since_batch: u64) -> bool {
-        self.held_bytes += if self.shared.die(extent) { u64::from(extent.len_bytes) } else { 0 };
+        self.held_bytes += if self.shared.die(extent) { extent.flash_bytes() } else { 0 };
         let maybe_needed = self.pins.get_max().is_some_and(|(_, newest)| newest.batch >= since_batch);
         if maybe_needed {
             let lives_on = self.shared.is_live(extent);
@@ -228,6 +230,16 @@ impl Pins {
         self.pins.get_min().map(|&(id, _)| id)
     }
 
+    pub fn oldest_batch(&self) -> Option<u64> {
+        self.pins.get_min().map(|(_, pin)| pin.batch)
+    }
+
+    /// The oldest that keeps a dead blob on a drive.
+    pub fn oldest_on_drives(&self) -> Option<PinId> {
+        let is_dead_and_cold = |extent: Extent| extent.segment.is_cold() && !self.shared.is_live(extent);
+        self.held.iter().find(|(_, held)| held.extents().any(is_dead_and_cold)).map(|(&id, _)| id)
+    }
+
     pub fn break_oldest(&mut self) {
         self.oldest().into_iter().for_each(|id| self.unpin(id));
     }
@@ -236,7 +248,7 @@ impl Pins {
     /// the extents that this lets go.
     pub fn break_costly(&mut self) -> Vec<Extent> {
         let dead = |held: &List| BTreeSet::from_iter(held.extents().filter(|&extent| !self.shared.is_live(extent)));
-        let cost_bytes = |held| dead(held).iter().map(|extent| u64::from(extent.len_bytes)).sum::<u64>();
+        let cost_bytes = |held| dead(held).iter().map(Extent::flash_bytes).sum::<u64>();
         let share_bytes = self.held_bytes / self.held.len().max(1) as u64;
         let Some((&id, _)) = self.held.iter().find(|(_, it)| cost_bytes(it) >= share_bytes) else { return Vec::new() };
         let (span, mut extents) = (self.pins[&id].reach(), Vec::new());

@@ -137,4 +137,5 @@ pub struct Checkpoint {
     pub is_sealed: bool,
     /// See [`crate::owners::borrowed_bytes`].
     pub borrowed_bytes: u64,
+    pub drives: Option<super::KnownDrives>,
 }

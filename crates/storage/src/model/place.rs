@@ -45,6 +45,11 @@ impl Extent {
         Region { file: FileId::Segment(segment), offset_bytes: offset_bytes.into(), len_bytes: len_bytes.into() }
     }
 
+    /// What it takes of the flash.
+    pub fn flash_bytes(&self) -> u64 {
+        if self.segment.is_cold() { 0 } else { self.len_bytes.into() }
+    }
+
     pub fn adjoins(&self, next: &Self) -> bool {
         self.segment == next.segment && self.end_bytes() == next.offset_bytes
     }
@@ -105,6 +110,10 @@ impl Place {
             Site::Extents(extents) => extents,
             Site::Nowhere | Site::Inline(_) => &[],
         }
+    }
+
+    pub(crate) fn is_on_flash(&self) -> bool {
+        self.extents().first().is_some_and(|extent| !extent.segment.is_cold())
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {

@@ -3,7 +3,7 @@
 //! That takes time for each byte, so a disk may do it on the thread that read them. Otherwise the loop does, with the same result.
 
 use super::{Found, Source, assemble, cut, join};
-use crate::{Result, model::Extent};
+use crate::{Result, disk::DiskError, model::Extent};
 use bytes::Bytes;
 use oncekv_types::{Value, Version};
 use smallvec::SmallVec;
@@ -40,25 +40,29 @@ impl Assembly {
 
     /// Does nothing the second time.
     pub fn run(&self, regions: &[Result<Bytes>]) {
-        let State { source, covers, found: Found { wanted, values, faults }, to_cache } = &mut *self.state();
+        let State { source, covers, found: Found { wanted, values, faults, met_away_drive }, to_cache } =
+            &mut *self.state();
         let Some(covers) = covers.take() else { return };
         let piece = |extent: &Extent| {
             let starts = |cover: &Extent| (cover.segment, cover.offset_bytes);
             let at = covers.partition_point(|cover| starts(cover) <= starts(extent)) - 1;
-            Ok(cut(regions[at].as_ref().map_err(ToString::to_string)?, covers[at], *extent))
+            Ok(cut(regions[at].as_ref()?, covers[at], *extent))
         };
         for (at, (blob, value)) in wanted.iter().zip(values).enumerate() {
             if value.is_some() || blob.place().is_nowhere() {
                 continue;
             }
-            let pieces: std::result::Result<Vec<Bytes>, String> = blob.place().extents().iter().map(piece).collect();
+            let pieces: std::result::Result<Vec<Bytes>, &DiskError> =
+                blob.place().extents().iter().map(piece).collect();
             if *source == Source::Parts {
                 *value = pieces.ok().map(|pieces| Value::new(join(pieces)));
                 continue;
             }
-            match pieces.and_then(|pieces| assemble(pieces, blob.fingerprint).ok_or_else(|| "wrong checksum".into())) {
-                Ok(found) => *value = Some(found),
-                Err(cause) => faults.push((at, cause)),
+            match pieces.map(|pieces| assemble(pieces, blob.fingerprint)) {
+                Ok(Some(found)) => *value = Some(found),
+                Ok(None) => faults.push((at, "wrong checksum".into())),
+                Err(DiskError::Away(_)) => *met_away_drive = true,
+                Err(error) => faults.push((at, error.to_string())),
             }
             // Blobs that were read together share a buffer, which the cache would keep without counting it.
             let one_value = wanted.len() <= 2 && wanted[0].key == wanted[wanted.len() - 1].key;

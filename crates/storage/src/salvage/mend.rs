@@ -14,6 +14,7 @@ use super::{
 use crate::{
     Result, Settings,
     disk::{DiskError, JobId, Output, SegmentId},
+    drive::FIRST_COLD_NUMBER,
     format::{self, Table},
     index::{Index, View},
     jobs::{Jobs, Task},
@@ -30,7 +31,7 @@ const BYTES_PER_STEP_ROW: u64 = 8 << 10;
 /// The rows that may be wrong.
 pub struct Doubt {
     lost: Lost,
-    /// No wrong row names a segment with this number, or a later one.
+    /// No wrong row names a segment on flash with this number, or a later one. No cold file is written meanwhile.
     first_new_segment: u32,
 }
 
@@ -49,7 +50,7 @@ impl Doubt {
     }
 
     pub fn covers(&self, extent: Extent, key: &Key) -> bool {
-        extent.segment.number < self.first_new_segment
+        (extent.segment.number < self.first_new_segment || extent.segment.is_cold())
             && match &self.lost {
                 Lost::Items(spans) => spans.contains(key.raw()),
                 Lost::List(spans) => spans.contains(&format::extent_key(extent.segment, extent.offset_bytes)),
@@ -98,7 +99,8 @@ impl Mender {
         }
         // A rebuild has been interrupted, or the list has rows from the past that a new file would inherit.
         let claims = view.range(Table::Claims, &[], None);
-        if claims.chain(view.range(Table::Extents, &next_segment.to_be_bytes(), None)).next().transpose()?.is_some() {
+        let later = view.range(Table::Extents, &next_segment.to_be_bytes(), Some(&FIRST_COLD_NUMBER.to_be_bytes()));
+        if claims.chain(later).next().transpose()?.is_some() {
             return Ok(None);
         }
         let (items, list) = (loss.within(Table::Items), loss.within(Table::Extents));

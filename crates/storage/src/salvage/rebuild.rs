@@ -14,6 +14,7 @@ use super::{
 use crate::{
     Result,
     disk::{Disk, FileInfo, Job, Pair, SegmentId, SegmentKind},
+    drive::FIRST_COLD_NUMBER,
     format::{
         self, Table,
         rows::{ExtentRow, SegmentRow},
@@ -155,7 +156,8 @@ impl<'a> Rebuild<'a> {
 
     fn segment(&self, number: u32) -> SegmentId {
         // Only rows from the past name one of which nothing else is known.
-        self.segments.get(&number).copied().unwrap_or(SegmentId { number, kind: SegmentKind::Log })
+        let kind = if number >= FIRST_COLD_NUMBER { SegmentKind::Sorted } else { SegmentKind::Log };
+        self.segments.get(&number).copied().unwrap_or(SegmentId { number, kind })
     }
 
     /// Rewrites the wrong rows of as many segments as fit in memory. A segment may be settled again.

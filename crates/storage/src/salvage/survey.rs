@@ -5,6 +5,7 @@ use super::{Loss, Spans, sketch::Sketch};
 use crate::{
     Result,
     disk::{FileInfo, Pair, SegmentId, SegmentKind},
+    drive::FIRST_COLD_NUMBER,
     format::{
         self, Table,
         rows::{self, ExtentRow, SegmentRow},
@@ -19,6 +20,9 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
+
+/// A guess, since they are not counted.
+const EXTENTS_IN_A_COLD_FILE: u64 = 1 << 14;
 
 /// A key's claim to an extent. The index has a row for it if it is listed.
 pub type Owned = (Extent, Key);
@@ -105,7 +109,8 @@ impl Survey {
 
     /// About how many it takes in memory to settle the segment.
     pub fn extents_in(&self, number: u32) -> u64 {
-        self.tallies.get(&number).map_or(0, |tally| tally.extents.load(Relaxed))
+        let unknown = if number >= FIRST_COLD_NUMBER { EXTENTS_IN_A_COLD_FILE } else { 0 };
+        self.tallies.get(&number).map_or(unknown, |tally| tally.extents.load(Relaxed))
     }
 
     fn is_in_doubt(&self, extent: Extent, key: &Key) -> bool {
@@ -143,7 +148,8 @@ impl Survey {
             let extents = slot.place.extents();
             let is_gone = |extent: &&Extent| self.file_bytes.get(&extent.segment) < Some(&extent.end_bytes());
             if let Some(&gone) = extents.iter().find(is_gone) {
-                if self.lost_items.contains(key.raw()) {
+                // No start waits for a drive. Its listing will show whether it has the file.
+                if self.lost_items.contains(key.raw()) && !gone.segment.is_cold() {
                     findings.push(Finding::Gone((gone, key.clone())));
                     continue;
                 }

@@ -4,7 +4,7 @@ use crate::model::{BLOCK, padded};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Runs of whole blocks, as offset and length in bytes. Neighbours are always joined.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Holes {
     by_offset: BTreeMap<u32, u32>,
     by_length: BTreeSet<(u32, u32)>,

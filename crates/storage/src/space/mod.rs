@@ -5,6 +5,7 @@
 //! extents are listed in the index, so a segment's holes are worked out only just before it is written to.
 
 mod allocate;
+mod cold;
 mod files;
 mod holes;
 mod open;
@@ -23,8 +24,10 @@ use crate::{
 };
 pub use allocate::runs;
 use bytes::Bytes;
+pub use cold::ColdFiles;
 use files::Files;
-use holes::Holes;
+pub use files::next_to_punch;
+pub use holes::Holes;
 use oncekv_types::REPAIR_FILLS_PERCENT;
 pub use open::Demand;
 use open::OpenSegments;
@@ -44,6 +47,8 @@ pub enum Target {
 pub struct Space {
     settings: Settings,
     segments: Segments,
+    /// All else is of the flash alone.
+    pub cold: ColdFiles,
     open: OpenSegments,
     files: Files,
     /// The unwritten end of the sorted file being filled.
@@ -67,6 +72,7 @@ impl Space {
         Ok(Self {
             settings,
             segments,
+            cold: ColdFiles::load(view)?,
             open: OpenSegments::default(),
             files,
             sorted: None,
@@ -77,6 +83,7 @@ impl Space {
 
     pub fn save(&mut self, index: &mut Index) {
         self.segments.save(index);
+        self.cold.save(index);
     }
 
     pub fn segments(&self) -> &Segments {
@@ -230,22 +237,29 @@ impl Space {
 
     /// A busy extent becomes live.
     pub fn attach(&mut self, extent: Extent) {
-        self.segments.attach(extent);
+        self.accounts_of(extent.segment).attach(extent);
     }
 
     /// A live extent becomes busy.
     pub fn detach(&mut self, extent: Extent) {
-        self.segments.detach(extent);
+        self.accounts_of(extent.segment).detach(extent);
+    }
+
+    fn accounts_of(&mut self, id: SegmentId) -> &mut Segments {
+        if id.is_cold() { self.cold.of_file(id) } else { &mut self.segments }
     }
 
     /// Busy extents that lie side by side, in order, become dead.
     pub fn release(&mut self, run: &[Extent]) {
-        run.iter().for_each(|&extent| self.segments.release(extent));
+        run.iter().for_each(|&extent| self.accounts_of(extent.segment).release(extent));
+        if run[0].segment.is_cold() {
+            return;
+        }
         let whole = Extent::between(run[0].segment, run[0].offset_bytes, run[run.len() - 1].end_bytes());
         match (whole.own_blocks(), self.segments[whole.segment].state) {
             (Some(blocks), State::InUse) => self.open.on_release(blocks),
             (Some(blocks), State::Retired) => self.files.on_release(blocks),
-            (None, _) | (_, State::Reserved | State::Kept) => {}
+            (None, _) | (_, State::Reserved | State::Kept | State::Gone) => {}
         }
     }
 

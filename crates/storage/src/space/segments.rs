@@ -4,6 +4,7 @@ use crate::{
     Result,
     budget::Thrift,
     disk::{FileId, FileInfo, SegmentId, SegmentKind},
+    drive::FIRST_COLD_NUMBER,
     format::{self, Table, rows::SegmentRow},
     index::{Index, View},
     model::{BLOCK, Extent, padded},
@@ -11,6 +12,7 @@ use crate::{
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    ops::Bound,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,6 +26,8 @@ pub enum State {
     Retired,
     /// Any block of it may hold a blob that the index has lost, so none is written or given back.
     Kept,
+    /// A drive has come back without it, or with less of it. It is removed once it is empty.
+    Gone,
 }
 
 /// All counts are bytes.
@@ -66,7 +70,12 @@ pub struct Totals {
     pub stranded: i64,
     /// What is not live in segments that are kept. `stranded` leaves those out.
     pub kept: i64,
+    pub busy: i64,
+    /// The part of `live` that it is of no use to move: in segments that are kept, or gone.
+    pub stuck: i64,
     pub backed: i64,
+    /// The part of that in segments with nothing live.
+    pub vacant: i64,
     pub free: i64,
     /// The part of `free` that is in roomy segments, where it lies in runs long enough to write to.
     pub roomy: i64,
@@ -82,7 +91,11 @@ impl Totals {
             State::Kept => self.kept += sign * i64::from(segment.backed.saturating_sub(segment.live)),
             _ => self.stranded += sign * i64::from(segment.stranded),
         }
+        self.busy += sign * i64::from(segment.busy);
+        self.stuck +=
+            if matches!(segment.state, State::Kept | State::Gone) { sign * i64::from(segment.live) } else { 0 };
         self.backed += sign * i64::from(segment.backed);
+        self.vacant += if segment.live == 0 { sign * i64::from(segment.backed) } else { 0 };
         self.free += free;
         self.roomy += if segment.emptiness() >= self.roomy_percent { free } else { 0 };
     }
@@ -112,10 +125,10 @@ pub struct Segments {
 }
 
 impl Segments {
-    /// `held` are the extents of unapplied entries.
+    /// Those on flash. `held` are the extents of unapplied entries.
     pub fn load(view: &View, files: &[FileInfo], held: &[Extent], is_kept: impl Fn(SegmentId) -> bool) -> Result<Self> {
         let mut found = BTreeMap::<SegmentId, Segment>::new();
-        for row in view.range(Table::Segments, &[], None) {
+        for row in view.range(Table::Segments, &[], Some(&FIRST_COLD_NUMBER.to_be_bytes())) {
             let row: SegmentRow = format::decode(&row?.1)?;
             let (size, live, stranded) = (row.size_bytes, row.live_bytes, row.stranded_bytes);
             found.insert(row.id()?, Segment { size, live, stranded, ..Segment::default() });
@@ -169,6 +182,13 @@ impl Segments {
         self.in_order.iter().map(|&id| (id, &self[id]))
     }
 
+    /// In order, from the one that follows `last`.
+    pub fn after(&self, last: Option<SegmentId>) -> impl Iterator<Item = (SegmentId, &Segment)> {
+        self.in_order
+            .range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+            .map(|&id| (id, &self[id]))
+    }
+
     pub fn retired(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
         self.retired.iter().map(|&id| (id, &self[id]))
     }
@@ -196,9 +216,21 @@ impl Segments {
     }
 
     pub fn insert(&mut self, id: SegmentId, size: u32, state: State) {
+        self.restore(id, Segment { state, size, backed: size, is_clean: true, ..Segment::default() });
+    }
+
+    pub fn restore(&mut self, id: SegmentId, restored: Segment) {
         self.accounts.insert(id, Account::default());
         self.sorted_files += u64::from(self.in_order.insert(id) && id.kind == SegmentKind::Sorted);
-        self.update(id, |segment| *segment = Segment { state, size, backed: size, is_clean: true, ..*segment });
+        self.update(id, |segment| *segment = restored);
+    }
+
+    /// For a cold file, which may be new.
+    pub fn lengthen(&mut self, id: SegmentId, size: u32) {
+        match self.get(id) {
+            Some(_) => self.update(id, |segment| (segment.size, segment.backed) = (size, size)),
+            None => self.insert(id, size, State::Retired),
+        }
     }
 
     pub fn remove(&mut self, id: SegmentId) {
@@ -283,9 +315,9 @@ impl Segments {
             self.by_emptiness.remove(&(before.emptiness(), Reverse(id)));
             self.by_emptiness.extend((after.emptiness() > 0).then_some((after.emptiness(), Reverse(id))));
         }
-        if after.state == State::Retired {
+        if matches!(after.state, State::Retired | State::Gone) {
             self.retired.insert(id);
-            self.emptied.extend((after.live + after.busy == 0).then_some(id));
+            _ = if after.live + after.busy == 0 { self.emptied.insert(id) } else { self.emptied.remove(&id) };
         } else if before.state == State::Retired {
             self.retired.remove(&id);
             self.emptied.remove(&id);

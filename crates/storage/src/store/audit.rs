@@ -2,10 +2,10 @@
 
 use super::Store;
 use crate::{
-    disk::JobId,
+    disk::{FileId, JobId},
     model::{Extent, total_bytes},
     owners,
-    space::State,
+    space::{Segments, State},
 };
 use itertools::Itertools;
 use oncekv_types::{Key, Span};
@@ -20,7 +20,7 @@ impl Store {
         let live = self.audit_items()?;
         let segments = self.space.segments();
         let held = Vec::from_iter(self.log.extents().chain(self.rewrites.extents()).chain(self.garbage.extents()));
-        let busy = BTreeSet::from_iter(segments.iter().flat_map(|(id, _)| segments.busy(id)));
+        let busy = BTreeSet::from_iter(self.all_accounts().flat_map(|it| it.iter().flat_map(|(id, _)| it.busy(id))));
         if let Some(extent) = BTreeSet::from_iter(held.iter().copied()).symmetric_difference(&busy).next() {
             return Err(format!("{extent:?} is busy with no holder, or held but not busy"));
         }
@@ -84,8 +84,12 @@ impl Store {
         }
     }
 
+    fn all_accounts(&self) -> impl Iterator<Item = &Segments> {
+        [self.space.segments()].into_iter().chain(self.space.cold.iter().map(|(_, files)| files))
+    }
+
     fn audit_segments(&self, mut live: BTreeMap<Extent, Key>) -> Result<(), String> {
-        for (id, segment) in self.space.segments().iter() {
+        for (id, segment) in self.all_accounts().flat_map(Segments::iter) {
             let mut live_bytes = 0;
             for (extent, key) in self.index.segment(id).live_extents().map_err(|error| error.to_string())? {
                 if live.remove(&extent).as_ref() != Some(&key) {
@@ -109,6 +113,8 @@ impl std::fmt::Debug for Store {
         let (ready, growable) = (space.ready_bytes(), space.growable_bytes());
         write!(f, "{:?}, {ready} bytes ready, {growable} growable, checkpoint failed {failed}", space.totals())?;
         write!(f, "\n  {:?}", self.budget)?;
-        space.segments().iter().try_for_each(|(id, segment)| write!(f, "\n  {}: {segment:?}", id.number))
+        self.tiers(0).iter().try_for_each(|tiers| write!(f, "\n  {tiers:?}"))?;
+        let mut segments = self.all_accounts().flat_map(Segments::iter);
+        segments.try_for_each(|(id, segment)| write!(f, "\n  {}: {segment:?}", FileId::Segment(id)))
     }
 }

@@ -446,7 +446,10 @@ impl Store {
 
     /// Whether a chunk may be copied now. If so, [`Store::end_copy`] must follow; if not, ask again after a tick.
     pub fn begin_copy(&mut self, bytes: u64) -> bool {
-        self.budget.begin_copy(bytes)
+        let must_wait = self.now - self.copied_at < self.settings.cold.rest / 4 && self.is_flash_crowded();
+        let may_begin = !must_wait && self.budget.begin_copy(bytes);
+        self.copied_at = if may_begin { self.now } else { self.copied_at };
+        may_begin
     }
 
     /// `unused_bytes` of the chunk did not come, as when their keys have been overwritten meanwhile.
@@ -477,15 +480,17 @@ impl Store {
         self.space.balance_bytes() - self.space.lent_bytes() - (taken_bytes + self.settings.log_reserve_bytes) as i64
     }
 
+    /// With the live bytes on drives.
     pub fn used_bytes(&self) -> u64 {
-        self.space.used_bytes()
+        self.space.used_bytes() + self.cold.drives.live_bytes(&self.space.cold)
     }
 
     /// How much new puts may take.
     pub fn spare_bytes(&self) -> u64 {
         // A node that copies the keys gets a blob for each, so sharing must not let them outgrow its disk.
         let borrowed_bytes = self.health.borrowed_bytes() + self.ledger.total().borrowed_bytes;
-        let spare = (self.put_room_bytes().max(0) as u64).saturating_sub(borrowed_bytes);
+        let room_bytes = self.put_room_bytes() + self.drive_spare_bytes() as i64;
+        let spare = (room_bytes.max(0) as u64).saturating_sub(borrowed_bytes);
         if self.checkpoints.has_failed() || self.room_in_index() == Room::Never {
             0
         } else if self.waiters.has_waited_long(self.now, &self.settings) && !self.is_making_room() {
@@ -497,7 +502,10 @@ impl Store {
 
     /// What an empty disk of this size would lack for the blobs that keys share here.
     pub(super) fn overcommitted_bytes(&self) -> Option<u64> {
-        self.health.borrowed_bytes().checked_sub(self.space.available_bytes()).filter(|&bytes| bytes > 0)
+        self.health
+            .borrowed_bytes()
+            .checked_sub(self.available_bytes(self.drive_spare_bytes()))
+            .filter(|&bytes| bytes > 0)
     }
 
     pub fn has_drives(&self) -> bool {
@@ -511,6 +519,6 @@ impl Store {
 
     /// The same, whatever room the index has.
     pub fn has_blocks_for_repairs(&self) -> bool {
-        self.space.available_bytes() > self.settings.log_reserve_bytes / 2
+        self.available_bytes(self.movable_bytes()) > self.settings.log_reserve_bytes / 2
     }
 }

@@ -1,21 +1,22 @@
-//! What the node tells the store about its drives, and asks of it.
+//! Runs the [drives](crate::cold), and says what they add to the node's room and take from its values.
 
 use super::Store;
-use std::time::Duration;
+use crate::{
+    DrivePolicy, Located, Result,
+    cleanup::search::disk_bytes,
+    cold::{Account, Cold, Context, Flash, Removal},
+    disk::{Done, JobId},
+    jobs::{ColdTask, Finder, Task},
+    read::{Reading, Source},
+    rewrite::Copied,
+};
+use oncekv_types::Tiers;
 
-/// What the cluster has decided.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct DrivePolicy {
-    /// Whether format 7 is active. Until then no drive is taken into use.
-    pub is_allowed: bool,
-    /// A drive that has been away this long is lost. With `None` it is waited for.
-    pub lost_after: Option<Duration>,
-}
-
+/// What the node asks.
 impl Store {
     /// Call each tick.
     pub fn set_drive_policy(&mut self, policy: DrivePolicy) {
-        self.drive_policy = policy;
+        self.cold.drives.policy = policy;
     }
 
     /// Whether any blob can't be read here: it waits for repair, or it is among the [`Store::unreachable_bytes`].
@@ -25,18 +26,207 @@ impl Store {
     }
 
     /// Live bytes on drives that are away or lost, and in files that a drive came back without. A read of such a
-    /// blob gives `None`, whether or not it has been listed for repair yet.
+    /// blob gives `None`, whether or not it has been listed for repair yet. So may one from a drive that was purged
+    /// under a later state of this flash, and that counts too until it has been read through.
     pub fn unreachable_bytes(&self) -> u64 {
-        0
+        let (drives, files) = (&self.cold.drives, &self.space.cold);
+        drives.lost_bytes(files) + drives.live_bytes_where(files, Account::is_away_or_doubted)
     }
 
     /// The part of those that is on drives which are only away, and so may come back.
     pub fn away_bytes(&self) -> u64 {
-        0
+        self.cold.drives.live_bytes_where(&self.space.cold, Account::is_away)
     }
 
     /// Whether the blob is among those.
-    pub fn is_on_away_drive(&self, _blob: &crate::Located) -> bool {
-        false
+    pub fn is_on_away_drive(&self, blob: &Located) -> bool {
+        let drive = blob.place().extents().first().and_then(|extent| extent.segment.drive());
+        drive.and_then(|number| self.cold.drives.get(number)).is_some_and(Account::is_away)
+    }
+
+    pub(super) fn tiers(&self, flash_capacity_bytes: u64) -> Option<Box<Tiers>> {
+        Some(Box::new(Tiers {
+            drives: self.cold.drives.metrics(&self.space.cold, &self.reads.splits.totals)?,
+            flash_capacity_bytes,
+            flash_used_bytes: self.space.used_bytes(),
+            flash_live_bytes: self.space.totals().live as u64,
+            unreachable_bytes: self.unreachable_bytes(),
+            moved_bytes_total: self.cold.mover.moved_bytes_total,
+        }))
+    }
+}
+
+/// Room.
+impl Store {
+    /// What live blobs may still fill on the drives. It is of no use if none can pass through the flash.
+    pub(super) fn drive_spare_bytes(&self) -> u64 {
+        let (drives, totals) = (&self.cold.drives, self.space.totals());
+        if drives.is_empty() || self.put_room_bytes() + totals.live - totals.stuck <= 0 {
+            return 0;
+        }
+        drives.usable_bytes(&self.settings.cold).saturating_sub(drives.live_bytes(&self.space.cold))
+    }
+
+    /// What the flash can be rid of in a while, by moving blobs to drives.
+    pub(super) fn movable_bytes(&self) -> u64 {
+        let (drives, totals) = (&self.cold.drives, self.space.totals());
+        if drives.is_empty() || self.is_mending() {
+            return 0;
+        }
+        let spare_bytes = match drives.are_starting() {
+            true => self.drive_spare_bytes(),
+            false => drives.room(&self.space.cold, &self.settings.cold).spare_bytes.max(0) as u64,
+        };
+        spare_bytes.min((totals.live - totals.stuck) as u64)
+    }
+
+    pub(super) fn is_moving_to_drives(&self) -> bool {
+        let (mover, drives) = (&self.cold.mover, &self.cold.drives);
+        mover.is_moving()
+            || drives.are_starting()
+            || mover.progress_at.is_some_and(|at| self.now - at <= self.settings.stall_after)
+    }
+
+    /// Whether the flash is so full that copies from peers should leave most of its room to puts.
+    pub(super) fn is_flash_crowded(&self) -> bool {
+        self.movable_bytes() > 0 && self.flash().bytes_above(self.settings.cold.slow_copies_above_percent) > 0
+    }
+
+    fn flash(&self) -> Flash {
+        let (live_bytes, pinned_bytes) = (self.space.totals().live, self.garbage.pinned_bytes());
+        let is_short =
+            self.waiters.awaited_bytes() > 0 && self.needed_bytes() > self.free_bytes() + self.garbage.dying_bytes();
+        let usable_bytes = (live_bytes + self.put_room_bytes()).max(0) as u64;
+        let spares_pins = pinned_bytes > usable_bytes / 32 && !self.waiters.has_waited_long(self.now, &self.settings);
+        Flash {
+            usable_bytes,
+            taken_bytes: live_bytes as u64 + pinned_bytes,
+            is_short,
+            pinned_through: self.garbage.oldest_pinned_batch().filter(|_| spares_pins),
+        }
+    }
+}
+
+impl Store {
+    pub(super) fn with_cold<T>(&mut self, call: impl FnOnce(&mut Cold, &mut Context) -> T) -> T {
+        let Self { now, unix_ms, settings, index, space, jobs, checkpoints, rewrites, cold, .. } = self;
+        let (now, unix_ms, is_repointing) = (*now, *unix_ms, !rewrites.copied.is_empty());
+        call(cold, &mut Context { now, unix_ms, settings, index, space, jobs, checkpoints, is_repointing })
+    }
+
+    pub(super) fn look_at_drives(&mut self) {
+        let disk = self.disk.clone();
+        if self.with_cold(|cold, cx| cold.drives.look(&*disk, cx)) {
+            self.cold.losses.on_loss();
+        }
+        self.reads.splits.mounts = self.cold.drives.mounts();
+        // Pins give way before they can cost a put its space.
+        if self.waiters.has_waited_long(self.now, &self.settings)
+            && !self.is_moving_to_drives()
+            && self.needs_drives_room()
+        {
+            self.garbage.break_pin_on_drives();
+        }
+    }
+
+    fn needs_drives_room(&self) -> bool {
+        self.cold.mover.wants_to_leave_flash()
+            && self.cold.drives.room(&self.space.cold, &self.settings.cold).is_short()
+    }
+
+    pub(super) fn removal(&self, is_purging: bool) -> Removal {
+        let is_whole = !self.lost_batches && !self.lacks_values();
+        match () {
+            () if !self.is_tidy || self.is_mending() || self.keeps_unlisted() || !self.loss.is_empty() => {
+                Removal::Nothing
+            }
+            () if (is_whole && is_purging) || self.needs_drives_room() => Removal::All,
+            () if is_whole => Removal::Unknown,
+            () => Removal::Emptied,
+        }
+    }
+
+    /// Starts whatever can be started.
+    pub(super) fn run_drives(&mut self) {
+        if self.cold.drives.is_empty() {
+            return;
+        }
+        let (removal, flash) = (self.removal(self.erasure.has_the_drives()), self.flash());
+        // A salvage takes every cold file for one that wrong rows may name.
+        let may_change_rows = !self.is_mending() && self.has_room_to_repoint();
+        let may_move = may_change_rows && self.is_tidy;
+        // A purge would zero the old place of a blob that is still live, and an old copy of the flash would not know.
+        let may_empty = !self.erasure.has_the_drives();
+        self.with_cold(|Cold { drives, mover, losses, scrub }, cx| {
+            drives.tend(removal, cx);
+            if may_change_rows {
+                losses.run(drives, cx);
+                scrub.run(drives, cx);
+            }
+            if may_move {
+                mover.run(drives, flash, may_empty && removal > Removal::Nothing, cx);
+            }
+        });
+    }
+
+    pub(super) fn finish_cold(&mut self, task: ColdTask, job: JobId, done: Done) -> Result<()> {
+        match task {
+            ColdTask::Errand(number) => {
+                if self.with_cold(|cold, cx| cold.drives.get_mut(number).on_errand(done, cx))? {
+                    self.cold.losses.on_loss();
+                }
+            }
+            ColdTask::Find(finder) => {
+                let flash = done.into_result().map(|()| self.flash())?;
+                let blobs = self.with_cold(|cold, cx| cold.mover.on_search(finder, flash, cx))?;
+                self.read_in_background(blobs, ColdTask::ReadToMove(finder));
+            }
+            ColdTask::ReadToMove(finder) => self.queue_to_move(finder, job, done)?,
+            ColdTask::Append(number) => {
+                let (origin, blobs) = self.with_cold(|cold, cx| cold.drives.get_mut(number).on_append(done, cx));
+                for (blob, copy) in blobs {
+                    self.cold.mover.on_arrival(origin, &blob);
+                    if let Some(copy) = copy {
+                        self.cold.mover.on_copied(origin, disk_bytes([&blob]), self.now);
+                        self.rewrites.copied.push_back(Copied::Whole(blob, copy));
+                    }
+                }
+                self.repoint_copies()?;
+            }
+            ColdTask::FindLost => {
+                done.into_result()?;
+                let blobs = self.with_cold(|cold, cx| cold.losses.on_search(&cold.drives, cx))?;
+                blobs.iter().try_for_each(|blob| self.items().mark_lost(blob).map(drop))?;
+            }
+            ColdTask::FindToScrub(number) => {
+                done.into_result()?;
+                let blobs = self.with_cold(|cold, cx| cold.scrub.on_search(number, &cold.drives, cx))?;
+                self.read_in_background(blobs, ColdTask::ReadToScrub(number));
+            }
+            ColdTask::ReadToScrub(number) => {
+                let found = self.finish_read(job, done)?;
+                self.cold.scrub.on_read(number, !found.met_away_drive);
+            }
+        }
+        Ok(())
+    }
+
+    fn read_in_background(&mut self, blobs: Vec<Located>, task: ColdTask) {
+        if !blobs.is_empty() {
+            let (reading, _) = self.reads.start(blobs, Source::Disk, Task::Cold(task), &mut self.jobs);
+            assert!(matches!(reading, Reading::Started(_)), "a search found blobs that have no blocks");
+        }
+    }
+
+    fn queue_to_move(&mut self, finder: Finder, job: JobId, done: Done) -> Result<()> {
+        let mut found = self.finish_read(job, done)?;
+        if self.erasure.is_under_way() {
+            // The copy of a dead blob could land in a file that has been erased already.
+            for (blob, value) in found.wanted.iter().zip(&mut found.values) {
+                *value = self.items().only_live(vec![(blob.clone(), value.take())])?.pop().and_then(|(_, value)| value);
+            }
+        }
+        self.cold.mover.on_read(finder, found.wanted.into_iter().zip(found.values));
+        Ok(())
     }
 }

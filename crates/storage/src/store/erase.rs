@@ -5,6 +5,7 @@
 //! | In a block that a live blob shares | That blob moves |
 //! | In extents that a pin, the last checkpoint or a read still holds | The pin breaks; the others are waited for |
 //! | In free blocks | They are punched out |
+//! | On a drive | They are zeroed, or their file is removed. It fails unless every drive is up |
 //! | In the journal | All that replay doesn't need is overwritten |
 //! | In the index's tables | They are rewritten |
 //!
@@ -16,6 +17,7 @@ use super::Store;
 use crate::{
     Result,
     cleanup::unpack::Unpacking,
+    cold::Purging,
     disk::{BLOCK_BYTES, DiskError, Done, FileId, Job, JobId, Output, Region, Run, Scope, SegmentId},
     garbage::PinId,
     jobs::Task,
@@ -60,6 +62,8 @@ enum Stage {
     Checkpoint(Option<u64>),
     Choose,
     Wipe(Wipe),
+    /// With the steps that they had taken when it last looked.
+    Drives(u64),
     /// From this offset on.
     Journal(u64),
     SyncFolder,
@@ -111,6 +115,10 @@ impl Erasure {
         matches!(self.stage, Stage::Journal(_)) && self.job.is_some()
     }
 
+    pub fn has_the_drives(&self) -> bool {
+        matches!(self.stage, Stage::Drives(_))
+    }
+
     pub fn has_a_segment(&self) -> bool {
         matches!(self.stage, Stage::Wipe(_))
     }
@@ -121,6 +129,7 @@ impl Store {
     pub fn start_erasing(&mut self, scope: Scope) {
         assert!(!self.erasure.is_under_way(), "two erasures at once");
         self.erasure = Erasure { stage: Stage::Begun, scope, progress_at: self.now, ..Erasure::new() };
+        self.cold.mover.forget_what_was_read(self.now);
         self.await_all_jobs();
     }
 
@@ -131,6 +140,7 @@ impl Store {
                 "waiting for scans and a checkpoint"
             }
             Stage::Choose | Stage::Wipe(_) => "erasing free blocks",
+            Stage::Drives(_) => "erasing the drives",
             Stage::Journal(_) => "erasing the journal",
             Stage::SyncFolder | Stage::Synced => "rewriting the index",
             _ => "moving values out of shared blocks",
@@ -154,6 +164,7 @@ impl Store {
     fn step(&mut self, stage: Stage) -> Result<Stage> {
         Ok(match stage {
             Stage::Wipe(wipe) => self.wipe(wipe)?,
+            Stage::Drives(steps) => self.purge_drives(steps),
             _ if self.erasure.failure.is_some() => Stage::Ended,
             // A copy that waits its turn may be of a blob that has died.
             stage if !self.rewrites.copied.is_empty() => {
@@ -338,9 +349,8 @@ impl Store {
 
     fn wipe_next_segment(&mut self) -> Stage {
         let Some(id) = self.erasure.segments.pop_front() else {
-            // A start on a full file system may have left it with holes. Zeros would wait for room, and the log behind them.
-            self.reserve_journal();
-            return Stage::Journal(0);
+            self.erasure.progress_at = self.now;
+            return Stage::Drives(0);
         };
         if self.space.segments().get(id).is_none_or(|segment| segment.is_clean) {
             return Stage::Choose;
@@ -364,6 +374,24 @@ impl Store {
         self.space.end_wipe(wipe, self.erasure.failure.is_some(), &mut self.jobs);
         self.erasure.progress_at = self.now;
         Ok(Stage::Choose)
+    }
+
+    fn purge_drives(&mut self, steps_before: u64) -> Stage {
+        let Purging::UnderWay(steps, obstacle) = self.cold.drives.purge(self.removal(true), &self.space) else {
+            self.cold.drives.end_purge(&mut self.space);
+            // A start on a full file system may have left it with holes. Zeros would wait for room, and the log behind them.
+            self.reserve_journal();
+            return Stage::Journal(0);
+        };
+        if steps != steps_before {
+            self.erasure.progress_at = self.now;
+        }
+        self.put_off(&obstacle);
+        if self.erasure.failure.is_none() {
+            return Stage::Drives(steps);
+        }
+        self.cold.drives.end_purge(&mut self.space);
+        Stage::Ended
     }
 
     fn overwrite_journal(&mut self, from: u64) -> Stage {

@@ -79,9 +79,10 @@ impl Store {
     pub fn row_prospects(&self) -> [u64; 2] {
         let figures = self.index_figures();
         let free_bytes = figures.put_room_bytes + self.space.lent_bytes() + self.settings.log_reserve_bytes as i64;
-        let bytes =
-            figures.room_for(Claim::Growth) + figures.growing_bytes + (free_bytes - self.space.growable_bytes()).max(0)
-                - self.borrowed_bytes();
+        let bytes = figures.room_for(Claim::Growth)
+            + figures.growing_bytes
+            + (free_bytes - self.space.growable_bytes()).max(0)
+            + self.room_from_drives_bytes();
         [bytes + figures.in_memory_bytes, bytes - figures.promised_bytes].map(|bytes| bytes.max(0) as u64)
     }
 
@@ -90,9 +91,19 @@ impl Store {
         (self.health.borrowed_bytes() + self.ledger.total().borrowed_bytes) as i64
     }
 
+    /// What drives can take off the flash, once they have room for those. It is negative if they haven't.
+    fn room_from_drives_bytes(&self) -> i64 {
+        (self.drive_spare_bytes() as i64 - self.borrowed_bytes()).min(self.movable_bytes() as i64)
+    }
+
     /// What an empty disk would have left for puts, if it copied all that this one has. It may be negative.
     fn lasting_room_bytes(&self) -> i64 {
-        self.put_room_bytes() - self.borrowed_bytes() + self.space.usage().index_replaced_bytes as i64 / 4 * 5
+        self.merged_put_room_bytes() + self.room_from_drives_bytes()
+    }
+
+    /// On flash, once the index's replaced tables have gone.
+    fn merged_put_room_bytes(&self) -> i64 {
+        self.put_room_bytes() + self.space.usage().index_replaced_bytes as i64 / 4 * 5
     }
 
     /// What may yet be added to the merged index, by entries that have been accepted.
@@ -104,7 +115,8 @@ impl Store {
     pub fn room_level(&self) -> i64 {
         // A merge here frees nothing on a peer.
         let merged_bytes = self.space.merged_away_bytes_total() / 4 * 5;
-        self.lasting_room_bytes() - (self.log.in_flight_bytes() + self.coming_growth_bytes() + merged_bytes) as i64
+        let taken_bytes = self.log.in_flight_bytes() + self.coming_growth_bytes() + self.space.cold.live_bytes();
+        self.merged_put_room_bytes() - self.borrowed_bytes() - (taken_bytes + merged_bytes) as i64
     }
 
     /// How far rows may go where puts stop. Repairs go further into both reserves, or an empty disk could not be filled again.

@@ -47,6 +47,8 @@ impl Store {
         match stage {
             Stage::Compare if self.index_awaits_merge() || self.is_behind() => return Ok(Some(stage)),
             Stage::Compare if !self.rewrites.copied.is_empty() => return Ok(Some(stage)),
+            // A stray that can't be read is given up.
+            Stage::Compare if self.cold.drives.are_starting() => return Ok(Some(stage)),
             Stage::Compare => self.compare()?,
             Stage::Copy(blobs) => match self.room(self.bytes_for(&blobs)) {
                 Room::Now => {
@@ -95,7 +97,7 @@ impl Store {
 
     fn mend_listed(&mut self, mut extent: Extent, key: &Key) -> Result<()> {
         let sorted = SegmentId { kind: SegmentKind::Sorted, ..extent.segment };
-        if self.space.segments().get(sorted).is_some() {
+        if sorted.is_cold() || self.space.segments().get(sorted).is_some() {
             extent.segment = sorted;
         }
         if !self.index.lists(extent, key)? || has_extent(self.index.view(), key, extent)? {
@@ -136,7 +138,7 @@ impl Store {
 
     /// One that fails its checksum is no sign of damage, since its blocks were dead.
     pub(super) fn finish_reading_strays(&mut self, job: JobId, done: Done) -> Result<()> {
-        let found = self.reads.finish(job, &done.into_regions()?);
+        let found = self.reads.finish(job, done)?;
         self.sort_strays(found.wanted.into_iter().zip(found.values))
     }
 

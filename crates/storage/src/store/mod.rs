@@ -1,7 +1,7 @@
 //! The store: its parts, and the dispatch of ticks and finished jobs among them.
 //!
 //! [`calls`] has what the node asks of it, [`index_room`] what it may add to the index, [`open`] how it starts,
-//! [`mend`] how it ends a salvage, and [`erase`] how it gets rid of dead bytes.
+//! [`drives`] how it runs those, [`mend`] how it ends a salvage, and [`erase`] how it gets rid of dead bytes.
 
 mod audit;
 mod calls;
@@ -17,6 +17,7 @@ use crate::{
     checkpoint::{Checkpoints, Pressure},
     checkup::Checkups,
     cleanup::{Cleanup, Tools},
+    cold::Cold,
     disk::{Changes, Disk, DiskError, Done, Job, JobId, Output, Witness},
     format::{Table, rows::CheckpointRow},
     garbage::Garbage,
@@ -34,7 +35,6 @@ use crate::{
     space::{Demand, Space},
     unlisted::Unlisted,
 };
-pub use drives::DrivePolicy;
 pub use erase::Erasing;
 use erase::Erasure;
 use oncekv_types::{DiskMetrics, Epoch, Key, Moment, PresenceId, Value};
@@ -93,14 +93,17 @@ pub struct Store {
     furthest_batch: u64,
     has_gone_back: bool,
     is_sealed: bool,
-    drive_policy: DrivePolicy,
+    cold: Cold,
+    /// As of the last tick.
+    is_tidy: bool,
+    copied_at: Moment,
 }
 
 impl Store {
     /// Call about ten times a second. Until `tidy`, the store gives no space back, in case it has lost its index
     /// and nothing else has the values.
     pub fn tick(&mut self, now: Moment, unix_ms: u64, tidy: bool) -> Result<()> {
-        (self.now, self.unix_ms) = (now, unix_ms);
+        (self.now, self.unix_ms, self.is_tidy) = (now, unix_ms, tidy);
         self.index.refresh(self.disk.tables());
         if let Some(cached) = self.uncovered_since.is_none().then(|| self.index.take_cached()).flatten() {
             self.jobs.work(Task::Drop, move || drop(cached));
@@ -111,6 +114,7 @@ impl Store {
         self.space.tick(self.disk.usage(), self.budget.thrift());
         self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
         self.ledger.tick(now);
+        self.look_at_drives();
         self.keep_index_in_its_room();
         let checkpointed = self.checkpoints.last().replay_from.batch;
         self.mark.tick(now, &self.log, checkpointed);
@@ -142,6 +146,7 @@ impl Store {
         self.mend()?;
         self.erase()?;
         self.checkups.flush(now, self.settings.journal_bytes, self.checkpoints.last().number, &mut self.jobs);
+        self.run_drives();
         self.clean(Cleanup::flush);
         self.limit_pins();
         self.reads.flush(&mut self.jobs);
@@ -177,7 +182,8 @@ impl Store {
         if finished.as_ref().is_err_and(|error| !matches!(error, DiskError::Malformed(_))) {
             self.disk.set_witness(None)?;
         }
-        self.garbage.release(|| self.reads.oldest(), self.log.in_flight_bytes() > 0, &mut self.space);
+        self.garbage.release_on_drives(self.reads.splits.oldest(), &mut self.space);
+        self.garbage.release(|| self.reads.oldest_on_flash(), self.log.in_flight_bytes() > 0, &mut self.space);
         if self.space.ready_bytes() > ready_before {
             self.waiters.on_more_ready();
         }
@@ -191,6 +197,8 @@ impl Store {
         match task {
             Task::Read => return Ok(Some(Finished::Read(self.finish_read(job, done)?.values))),
             Task::ReadFor(chore) => self.finish_read(job, done).map(|found| self.write_for(chore, found))??,
+            Task::ReadPart => self.reads.splits.on_part(job, done, &mut self.jobs)?,
+            Task::Cold(task) => self.finish_cold(task, job, done)?,
             Task::Freeze => {
                 done.into_result()?;
                 self.jobs.start(Job::Commit(self.frozen.take().expect("one was started").take()), Task::Checkpoint);
@@ -245,7 +253,7 @@ impl Store {
     }
 
     fn finish_read(&mut self, job: JobId, done: Done) -> Result<Found> {
-        let found = self.reads.finish(job, &done.into_regions()?);
+        let found = self.reads.finish(job, done)?;
         found.faults.iter().try_for_each(|(at, cause)| self.items().mark_damaged(&found.wanted[*at], cause))?;
         Ok(found)
     }
@@ -369,6 +377,7 @@ impl Store {
             annexes,
             is_sealed: self.is_sealed,
             borrowed_bytes: self.health.borrowed_bytes(),
+            drives: self.cold.drives.to_save(),
         };
         self.space.save(&mut self.index);
         self.index.insert(Table::Checkpoint, &[], &CheckpointRow::from(&checkpoint));
@@ -390,6 +399,7 @@ impl Store {
         self.space.tick(self.disk.usage(), self.budget.thrift());
         self.free(committed.rows(), committed);
         self.log.on_checkpoint(self.checkpoints.last());
+        self.cold.drives.on_checkpoint(self.checkpoints.last().drives.as_ref());
         self.garbage.on_checkpoint_end(self.jobs.last());
         self.update_witness()
     }
@@ -430,13 +440,16 @@ impl Store {
     /// Pins give way before they can cost a put its space.
     fn limit_pins(&mut self) {
         let others_bytes = self.needed_bytes() + self.log.groups().held_bytes() + self.settings.log_reserve_bytes;
+        let may_wait = !self.waiters.has_waited_long(self.now, &self.settings);
+        let movable_bytes = if may_wait { self.movable_bytes() } else { 0 };
         let most_bytes = match self.waiters.awaited_bytes() {
-            1.. if self.needed_bytes() > self.free_bytes() + self.garbage.dying_bytes() => {
+            1.. if self.needed_bytes() > self.free_bytes() + self.garbage.dying_bytes() + movable_bytes => {
                 self.garbage.pinned_bytes().saturating_sub(self.needed_bytes())
             }
             _ => u64::MAX,
         };
-        let most_bytes = most_bytes.min(self.space.available_bytes().saturating_sub(others_bytes) / 4 * 3);
+        let most_bytes =
+            most_bytes.min((self.space.available_bytes() + movable_bytes).saturating_sub(others_bytes) / 4 * 3);
         self.garbage.limit_pins(most_bytes, &self.settings);
         self.garbage.sift(self.now, self.waiters.awaited_bytes() > 0, &self.settings, &mut self.jobs);
     }
@@ -452,10 +465,19 @@ impl Store {
     }
 
     fn prospects(&self) -> Prospects {
+        let movable_bytes = self.movable_bytes();
         Prospects {
-            prospect_bytes: self.free_bytes() + self.garbage.dying_bytes() + self.garbage.pinned_bytes(),
-            available_bytes: self.space.available_bytes(),
+            prospect_bytes: self.free_bytes()
+                + self.garbage.dying_bytes()
+                + self.garbage.pinned_bytes()
+                + movable_bytes,
+            available_bytes: self.available_bytes(movable_bytes),
         }
+    }
+
+    /// What the flash would have if these bytes left it.
+    fn available_bytes(&self, movable_bytes: u64) -> u64 {
+        (self.space.balance_bytes() + movable_bytes as i64).max(0) as u64
     }
 
     fn is_making_room(&self) -> bool {
@@ -465,7 +487,10 @@ impl Store {
                 Task::Resize | Task::Survey | Task::Sift | Task::Freeze | Task::Checkpoint | Task::WriteFor(_)
             )
         };
-        self.garbage.pinned_bytes() > 0 || self.erasure.has_a_segment() || self.jobs.any(makes_room)
+        self.garbage.pinned_bytes() > 0
+            || self.erasure.has_a_segment()
+            || self.jobs.any(makes_room)
+            || self.is_moving_to_drives()
     }
 
     /// With the index's.
@@ -512,27 +537,30 @@ impl Store {
                 saved_bytes_total,
                 index_awaits_merge,
                 is_repointing: !self.rewrites.copied.is_empty(),
+                is_moving_to_drives: self.cold.mover.is_leaving_flash(),
             },
         )
     }
 
     pub fn metrics(&self) -> DiskMetrics {
         let (segments, used_bytes, usage) = (self.space.segments(), self.space.used_bytes(), self.space.usage());
+        let flash_capacity_bytes = self.settings.capacity_bytes.min(used_bytes + usage.free_bytes);
+        let drives_bytes = self.cold.drives.usable_bytes(&self.settings.cold).max(self.used_bytes() - used_bytes);
         DiskMetrics {
-            capacity_bytes: self.settings.capacity_bytes.min(used_bytes + usage.free_bytes),
-            used_bytes,
+            capacity_bytes: flash_capacity_bytes + drives_bytes,
+            used_bytes: self.used_bytes(),
             available_bytes: self.spare_bytes(),
             full: self.spare_bytes() < self.settings.min_segment_bytes / 2,
             stalled: self.is_stalled(),
             files: segments.iter().len() as u64,
             sorted_files: segments.sorted_files(),
             index_bytes: usage.index_bytes,
-            missing_values: self.health.missing_keys(),
+            missing_values: self.health.missing_keys().max(self.lacks_values().into()),
             damaged_values_total: self.health.damaged_total(),
             saved_bytes_total: self.log.saved_bytes_total(),
             written_bytes_total: self.written().bytes,
-            rewritten_bytes_total: self.cleanup.rewritten_bytes_total(),
-            scrubbed_bytes_total: self.cleanup.scrub().bytes_total(),
+            rewritten_bytes_total: self.cleanup.rewritten_bytes_total() + self.cold.mover.copied_bytes_total,
+            scrubbed_bytes_total: self.cleanup.scrub().bytes_total() + self.cold.scrub.bytes_total,
             freed_bytes_total: self.garbage.freed().bytes,
             freed_pieces_total: self.garbage.freed().pieces,
             batches_total: self.log.batches_total(),
@@ -541,7 +569,7 @@ impl Store {
             scans_ended_for_space_total: Some(self.garbage.pins_broken_total()).filter(|&count| count > 0),
             lacking_bytes: self.checkpoints.has_failed().then(|| self.lacking_bytes()),
             overcommitted_bytes: self.overcommitted_bytes(),
-            tiers: None,
+            tiers: self.tiers(flash_capacity_bytes),
         }
     }
 }

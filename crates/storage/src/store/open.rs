@@ -9,6 +9,7 @@ use crate::{
     budget::Budget,
     checkpoint::Checkpoints,
     cleanup::Cleanup,
+    cold::{Cold, Drives},
     disk::{BLOCK_BYTES, Disk, DiskError, FileId, Job, Region, SegmentId},
     format::Table,
     index::Index,
@@ -130,11 +131,13 @@ impl Store {
         }
         if unseen.hides_blobs() {
             last.kept_below = mender.as_ref().map(Mender::first_new_segment).or(after_files);
+            last.kept_below = last.kept_below.or(last.drives.as_ref().map(|_| 1));
         }
         let unlisted = Unlisted::load(index.view(), last.kept_below)?;
         let is_kept = |id: SegmentId| Some(id.number) < last.kept_below || mender.iter().any(|it| it.keeps(id));
         let (held, least_number) = (groups.held_extents(), last.kept_below.unwrap_or(0));
         let space = Space::load(settings.clone(), index.view(), &files, &held, is_kept, least_number)?;
+        let drives = Drives::load(last.drives.clone(), &space.cold, salt, now);
         if replayed.damaged && !loss.is_total() {
             let batch = replayed.batch + 1;
             tracing::error!(batch, "the journal is damaged; what it lost will be fetched from peers");
@@ -180,7 +183,9 @@ impl Store {
             lost_batches: last.lost_batches || replayed.damaged || is_old,
             furthest_batch,
             has_gone_back: false,
-            drive_policy: Default::default(),
+            cold: Cold::new(drives),
+            is_tidy: false,
+            copied_at: now,
             is_sealed: last.is_sealed && !has_broken_seal && last.journal_bytes == settings.journal_bytes,
             checkpoints: Checkpoints::new(last),
             uncovered_since: None,
@@ -265,7 +270,8 @@ impl Store {
 
     /// Whether those blocks are most of the room that is left.
     pub fn needs_room_of_unlisted(&self) -> bool {
-        self.spare_bytes() < self.space.totals().kept as u64 + self.settings.max_segment_bytes
+        let on_flash_bytes = (self.put_room_bytes() + self.movable_bytes() as i64).max(0) as u64;
+        self.spare_bytes().min(on_flash_bytes) < self.space.totals().kept as u64 + self.settings.max_segment_bytes
     }
 
     /// From now on they are written over.

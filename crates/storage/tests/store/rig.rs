@@ -1,13 +1,17 @@
 //! A store on a disk in memory, with one group, driven by hand.
 
+use crate::bays::Bays;
 use bytes::Bytes;
 use oncekv_storage::{
-    Finished, Located, Reading, Record, Result, Room, Settings, Store,
-    disk::{Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Pair, ReadJob, Run, Tables, Usage, Witness},
+    DrivePolicy, Finished, Located, Reading, Record, Result, Room, Settings, Store,
+    disk::{
+        Disk, DiskError, Done, Drive, DriveJob, FileId, FileInfo, Job, JobId, Pair, Purpose, ReadJob, Run, Tables,
+        Usage, Witness,
+    },
     log::NewEntry,
 };
 use oncekv_types::{BootId, Epoch, Form, Item, Key, LogIndex, Moment, Position, RangeId, Span, Term, Value, Version};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
 use std::{
     cell::Cell,
     collections::BTreeMap,
@@ -59,6 +63,7 @@ pub struct Image {
     pub room_bytes: Option<u64>,
     pub replaced_bytes: u64,
     pub is_index_cramped: bool,
+    pub bays: Bays,
 }
 
 #[derive(Default)]
@@ -72,7 +77,8 @@ impl Memory {
 
 impl Disk for Memory {
     fn run(&self, job: Job) -> Done {
-        let Image { committed_rows, files, rows, index_bytes, most_index_bytes, is_full, .. } = &mut *self.image();
+        let Image { committed_rows, files, rows, index_bytes, most_index_bytes, is_full, bays, .. } =
+            &mut *self.image();
         match job {
             Job::HashAndWrite(_) => return self.run(job.hashed()),
             Job::Write(runs) => {
@@ -113,7 +119,7 @@ impl Disk for Memory {
             }
             Job::Work(work) => work.run(),
             Job::Warm(_) | Job::Relink | Job::Scrub { .. } => {}
-            Job::OnDrive(..) => unreachable!("it has no drives"),
+            Job::OnDrive(mount, job) => return bays.run(mount, job),
         }
         *most_index_bytes = index_bytes.unwrap_or(0).max(*most_index_bytes);
         Done::Ok
@@ -150,6 +156,15 @@ impl Disk for Memory {
         self.image().is_index_cramped = is_cramped;
     }
 
+    fn drives(&self) -> Vec<Drive> {
+        self.image().bays.drives()
+    }
+
+    fn watch_drive(&self, path: &str, is_wanted: bool) {
+        let watched = &mut self.image().bays.watched;
+        _ = if is_wanted { watched.insert(path.into()) } else { watched.remove(path) };
+    }
+
     fn witness(&self) -> Option<Witness> {
         self.image().witness
     }
@@ -176,6 +191,12 @@ pub struct Rig {
     /// How many more steps of a salvage may end. The one after those is held back.
     pub mending_steps: usize,
     held_back: Option<(JobId, Done)>,
+    pub policy: DrivePolicy,
+    /// The store's own jobs on drives then run a few ticks late, in any order.
+    pub delays_drive_jobs: bool,
+    /// The caller's reads of drives then don't run at all.
+    pub holds_drive_reads: bool,
+    delayed: Vec<(JobId, Job)>,
 }
 
 pub fn key(number: usize) -> Key {
@@ -199,6 +220,10 @@ impl Rig {
             serial: 0,
             mending_steps: usize::MAX,
             held_back: None,
+            policy: DrivePolicy::default(),
+            delays_drive_jobs: false,
+            holds_drive_reads: false,
+            delayed: Vec::new(),
         }
     }
 
@@ -219,7 +244,8 @@ impl Rig {
     }
 
     pub fn only_reopen(&mut self) -> Result<()> {
-        self.held_back = None;
+        (self.held_back, self.delayed) = (None, Vec::new());
+        self.disk.image().bays.watched.clear();
         let (epoch, salt) = (Epoch(self.rng.next_u64()), self.rng.next_u64());
         Store::open(self.settings.clone(), self.disk.clone(), epoch, salt, self.now).map(|store| self.store = store)
     }
@@ -234,7 +260,13 @@ impl Rig {
             if self.store.wants_checkpoint() {
                 self.store.start_checkpoint();
             }
-            let jobs = self.store.flush(self.now).unwrap();
+            self.delayed.extend(self.store.flush(self.now).unwrap());
+            let waits = |job: &Job, rng: &mut SmallRng| match job {
+                Job::OnDrive(_, DriveJob::Read { purpose: Purpose::Get | Purpose::Scan, .. }) => self.holds_drive_reads,
+                Job::OnDrive(..) => self.delays_drive_jobs && rng.random_bool(0.7),
+                _ => false,
+            };
+            let jobs = Vec::from_iter(self.delayed.extract_if(.., |(_, job)| !waits(job, &mut self.rng)));
             match (jobs.is_empty(), self.store.wake_at()) {
                 (true, None) => return found,
                 (true, Some(at)) => self.now = at,
@@ -278,6 +310,7 @@ impl Rig {
 
     pub fn tick(&mut self) {
         self.now = self.now + Duration::from_millis(100);
+        self.store.set_drive_policy(self.policy);
         self.store.tick(self.now, self.unix_ms(), true).unwrap();
         self.settle();
     }

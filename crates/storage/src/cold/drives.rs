@@ -1,0 +1,317 @@
+//! Which drives the node has, where each is, and what room they have together.
+//!
+//! A drive is known by its label, not by its path. A blank one at a listed path is taken into use, and one of another
+//! folder is left alone.
+
+use super::{
+    Context,
+    account::{Account, Removal},
+};
+use crate::{
+    ColdSettings,
+    disk::{Absence, Disk, Drive, DriveNumber, Label, MountId, SegmentId},
+    model::{KnownDrive, KnownDrives},
+    read::DriveReads,
+    space::{ColdFiles, Segments, State},
+};
+use oncekv_types::{DriveMetrics, DriveProblem, DriveState, Moment};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// What the cluster has decided.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DrivePolicy {
+    /// Whether format 7 is active. Until then no drive is taken into use.
+    pub is_allowed: bool,
+    /// A drive that has been away this long is lost. With `None` it is waited for.
+    pub lost_after: Option<Duration>,
+}
+
+pub struct Drives {
+    pub policy: DrivePolicy,
+    /// `None` until it first takes a drive. It then gets `fresh_folder`.
+    folder: Option<u64>,
+    fresh_folder: u64,
+    pub(super) accounts: Vec<Account>,
+    /// As of the last look.
+    paths: Vec<Drive>,
+    watched: BTreeSet<String>,
+}
+
+/// Of the drives that take blobs just now.
+#[derive(Clone, Copy, Default)]
+pub struct DriveRoom {
+    pub drives: u64,
+    pub free_bytes: u64,
+    vacant_bytes: u64,
+    /// What live blobs may still fill.
+    pub spare_bytes: i64,
+    /// One of each drive's.
+    unit_bytes: u64,
+}
+
+impl DriveRoom {
+    /// For blobs that they don't have yet. Enough stays free to copy a file of each drive.
+    pub fn for_new_bytes(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.unit_bytes / 2 * 3).min(self.spare_bytes.max(0) as u64)
+    }
+
+    /// Whether under a twentieth is free.
+    pub fn is_short(&self) -> bool {
+        self.free_bytes < self.unit_bytes / 5 * 16
+    }
+
+    /// Whether it would be, even once the empty files had gone.
+    pub fn is_due_for_copying(&self) -> bool {
+        Self { free_bytes: self.free_bytes + self.vacant_bytes, ..*self }.is_short()
+    }
+}
+
+impl Drives {
+    /// `fresh_folder` is random.
+    pub fn load(known: Option<KnownDrives>, files: &ColdFiles, fresh_folder: u64, now: Moment) -> Self {
+        let (folder, mut drives) = known.map_or((None, Vec::new()), |known| (Some(known.folder), known.drives));
+        for (number, _) in files.iter().filter(|(_, files)| files.totals().live > 0) {
+            if drives.iter().all(|drive| drive.number != number) {
+                drives.push(KnownDrive { is_lost: folder.is_none(), ..KnownDrive::new(number) });
+            }
+        }
+        let accounts = drives.into_iter().map(|known| Account::new(known, now)).collect();
+        let (policy, paths, watched) = Default::default();
+        Self { policy, folder, fresh_folder, accounts, paths, watched }
+    }
+
+    pub fn to_save(&self) -> Option<KnownDrives> {
+        Some(KnownDrives { folder: self.folder?, drives: self.accounts.iter().map(Account::to_save).collect() })
+    }
+
+    pub fn on_checkpoint(&mut self, saved: Option<&KnownDrives>) {
+        for account in &mut self.accounts {
+            let is_it = |it: &&KnownDrive| (it.number, it.id) == (account.known.number, account.known.id);
+            account.saved = saved.and_then(|saved| saved.drives.iter().find(is_it)).cloned();
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.accounts.is_empty()
+    }
+
+    pub fn get(&self, number: DriveNumber) -> Option<&Account> {
+        self.accounts.iter().find(|drive| drive.known.number == number)
+    }
+
+    /// For one that has a job under way.
+    pub fn get_mut(&mut self, number: DriveNumber) -> &mut Account {
+        self.accounts.iter_mut().find(|drive| drive.known.number == number).expect("it is kept until its jobs end")
+    }
+
+    pub fn mounts(&self) -> BTreeMap<DriveNumber, MountId> {
+        self.accounts.iter().filter_map(|drive| Some((drive.known.number, drive.mount?.id))).collect()
+    }
+
+    /// Looks at what is mounted. Returns whether a drive has been lost.
+    pub fn look(&mut self, disk: &dyn Disk, cx: &mut Context) -> bool {
+        let wanted =
+            BTreeSet::from_iter(self.accounts.iter().map(|it| it.known.path.clone()).filter(|it| !it.is_empty()));
+        wanted.symmetric_difference(&self.watched).for_each(|path| disk.watch_drive(path, wanted.contains(path)));
+        (self.watched, self.paths) = (wanted, disk.drives());
+        (0..self.accounts.len()).for_each(|at| self.find(at, cx));
+        // Until then a drive may only seem to be missing.
+        if self.paths.iter().any(|path| path.mount == Err(Absence::Unseen)) {
+            return false;
+        }
+        let lost = |drives: &Self| drives.accounts.iter().filter(|drive| drive.known.is_lost).count();
+        let lost_before = lost(self);
+        if self.policy.is_allowed {
+            (0..self.paths.len()).for_each(|at| self.take_into_use(at, cx));
+        }
+        for drive in self.accounts.iter_mut().filter(|drive| drive.mount.is_none()) {
+            if self.policy.lost_after.is_some_and(|after| cx.now - drive.away_since >= after) {
+                drive.lose(cx);
+            }
+        }
+        let has_lost_one = lost(self) > lost_before;
+        self.forget_emptied(cx);
+        has_lost_one
+    }
+
+    fn find(&mut self, at: usize, cx: &mut Context) {
+        let account = &self.accounts[at];
+        let is_another = |label: &Label| self.accounts.iter().any(|other| other.known.id == Some(label.id));
+        let is_it = |label: &Label| {
+            account.known.has_label(label, self.folder) && (account.known.id.is_some() || !is_another(label))
+        };
+        let found = self.paths.iter().filter_map(|path| Some((path, *path.mount.as_ref().ok()?)));
+        // Of a drive and its copy, the one in use stays so, unless only the other is listed.
+        let found = found.filter(|(_, mount)| is_it(&mount.label)).min_by_key(|(path, mount)| {
+            (!path.is_listed, account.mount.is_none_or(|last| last.id != mount.id), path.path != account.known.path)
+        });
+        let path = found.map(|(path, _)| path).or(self.paths.iter().find(|path| path.path == account.known.path));
+        let is_unseen = self.paths.iter().any(|path| path.mount == Err(Absence::Unseen));
+        let problem = match path {
+            _ if found.is_some() || is_unseen => DriveProblem::Starting,
+            Some(path) => self.problem_at(path),
+            None => DriveProblem::Unlabelled,
+        };
+        let account = &mut self.accounts[at];
+        (account.problem, account.is_leaving) = (problem, path.is_none_or(|path| !path.is_listed));
+        account.set_mount(found.map(|(_, mount)| mount), cx.now);
+        account.note_capacity(&cx.space.cold);
+        if let Some((path, mount)) = found
+            && (account.known.path != path.path || account.known.id.is_none())
+        {
+            (account.known.path, account.known.id) = (path.path.clone(), Some(mount.label.id));
+            cx.checkpoints.request();
+        }
+    }
+
+    /// What a drive would be told that is expected there, and is not.
+    fn problem_at(&self, path: &Drive) -> DriveProblem {
+        let Some(mount) = path.mount.as_ref().ok() else {
+            return match &path.mount {
+                Err(Absence::Unlabelled) => DriveProblem::Unlabelled,
+                Err(Absence::Failed(cause)) => DriveProblem::Failed(cause.clone()),
+                _ => DriveProblem::Starting,
+            };
+        };
+        match self.accounts.iter().find(|drive| drive.known.has_label(&mount.label, self.folder)) {
+            _ if mount.label.owner.is_some_and(|owner| Some(owner.folder) != self.folder) => DriveProblem::Foreign,
+            Some(drive) if drive.mount.is_some_and(|own| own.id != mount.id) => DriveProblem::Duplicate,
+            Some(_) => DriveProblem::Replaced,
+            None if path.is_listed => DriveProblem::Starting,
+            None => DriveProblem::Replaced,
+        }
+    }
+
+    /// If the path has a blank drive, or one of this folder's that it has forgotten.
+    fn take_into_use(&mut self, at: usize, cx: &mut Context) {
+        let path = &self.paths[at];
+        let Some(&mount) = path.mount.as_ref().ok().filter(|_| self.problem_at(path) == DriveProblem::Starting) else {
+            return;
+        };
+        let after_last = self.accounts.iter().map(|drive| drive.known.number.0 + 1).max().unwrap_or(0);
+        let numbers = (after_last..DriveNumber::COUNT).chain(0..after_last).map(DriveNumber);
+        let mut numbers = mount.label.owner.map(|owner| owner.number).into_iter().chain(numbers);
+        let Some(number) = numbers.find(|&it| it.0 < DriveNumber::COUNT && self.get(it).is_none()) else { return };
+        tracing::info!(path = path.path, "a drive is taken into use");
+        let replaced = self.accounts.iter_mut().filter(|it| it.known.path == path.path && it.mount.is_none());
+        replaced.for_each(|drive| drive.lose(cx));
+        let (id, path, purges) = (Some(mount.label.id), path.path.clone(), mount.label.purges);
+        self.accounts.push(Account::new(KnownDrive { id, path, purges, ..KnownDrive::new(number) }, cx.now));
+        self.folder.get_or_insert(self.fresh_folder);
+        self.find(self.accounts.len() - 1, cx);
+        cx.checkpoints.request();
+    }
+
+    /// Those that nothing refers to, and that are not expected back.
+    fn forget_emptied(&mut self, cx: &mut Context) {
+        let is_done_with = |drive: &mut Account| {
+            let totals = cx.space.cold.totals(drive.known.number);
+            let is_replaced = drive.state() == DriveState::Lost && drive.problem == DriveProblem::Replaced;
+            totals.live + totals.busy == 0 && !drive.has_jobs() && (drive.is_leaving || is_replaced)
+        };
+        for drive in Vec::from_iter(self.accounts.extract_if(.., is_done_with)) {
+            tracing::info!(path = drive.known.path, "a drive that has left holds nothing that the node needs");
+            *cx.space.cold.on_mut(drive.known.number) = Segments::default();
+            cx.checkpoints.request();
+        }
+    }
+
+    pub fn tend(&mut self, removal: Removal, cx: &mut Context) {
+        if let Some(folder) = self.folder {
+            self.accounts.iter_mut().for_each(|drive| drive.tend(folder, removal, cx));
+        }
+    }
+
+    pub fn are_starting(&self) -> bool {
+        self.accounts.iter().any(Account::is_starting)
+    }
+
+    pub fn room(&self, files: &ColdFiles, settings: &ColdSettings) -> DriveRoom {
+        let add = |room: DriveRoom, drive: &Account| DriveRoom {
+            drives: room.drives + 1,
+            free_bytes: room.free_bytes + drive.free_bytes(files, settings),
+            vacant_bytes: room.vacant_bytes + drive.vacant_bytes(files),
+            spare_bytes: room.spare_bytes + drive.usable_bytes(settings) as i64 - drive.live_bytes(files) as i64,
+            unit_bytes: room.unit_bytes + drive.unit_bytes(settings),
+        };
+        self.accounts.iter().filter(|drive| drive.takes_blobs()).fold(DriveRoom::default(), add)
+    }
+
+    /// What live blobs may fill on those that stay, even if they are away.
+    pub fn usable_bytes(&self, settings: &ColdSettings) -> u64 {
+        let staying = self.accounts.iter().filter(|drive| !drive.is_leaving && drive.state() != DriveState::Lost);
+        staying.map(|drive| drive.usable_bytes(settings)).sum()
+    }
+
+    /// With those that a drive which leaves has yet to hand over. Those of a lost drive count once they are repaired.
+    pub fn live_bytes(&self, files: &ColdFiles) -> u64 {
+        let not_lost = self.accounts.iter().filter(|drive| drive.state() != DriveState::Lost);
+        not_lost.map(|drive| files.totals(drive.known.number)).map(|totals| (totals.live - totals.stuck) as u64).sum()
+    }
+
+    /// Live, on lost drives and in files that have gone.
+    pub fn lost_bytes(&self, files: &ColdFiles) -> u64 {
+        files.live_bytes() - self.live_bytes(files)
+    }
+
+    pub fn has_lost(&self, id: SegmentId, files: &ColdFiles) -> bool {
+        id.drive().and_then(|number| self.get(number)).is_some_and(|drive| drive.state() == DriveState::Lost)
+            || files.get(id).is_some_and(|file| file.state == State::Gone)
+    }
+
+    /// Live, on those that are not lost and that this holds for.
+    pub fn live_bytes_where(&self, files: &ColdFiles, is_wanted: fn(&Account) -> bool) -> u64 {
+        let wanted = self.accounts.iter().filter(|drive| drive.state() != DriveState::Lost && is_wanted(drive));
+        wanted.map(|drive| files.totals(drive.known.number)).map(|totals| (totals.live - totals.stuck) as u64).sum()
+    }
+
+    /// `None` if the node has no drives, or may not speak of them yet.
+    pub fn metrics(&self, files: &ColdFiles, reads: &BTreeMap<DriveNumber, DriveReads>) -> Option<Vec<DriveMetrics>> {
+        let busy_ms = |path: &str| self.paths.iter().find(|it| it.path == path).map_or(0, |it| it.busy.as_millis());
+        let known = self.accounts.iter().map(|drive| {
+            let reads = reads.get(&drive.known.number).copied().unwrap_or_default();
+            DriveMetrics {
+                path: drive.known.path.clone(),
+                state: drive.state(),
+                problem: (drive.state() != DriveState::Up).then(|| drive.problem.clone()),
+                is_leaving: drive.is_leaving,
+                capacity_bytes: drive.known.capacity_bytes,
+                used_bytes: drive.used_bytes(files),
+                live_bytes: files.totals(drive.known.number).live as u64,
+                read_bytes_total: reads.bytes,
+                written_bytes_total: drive.written_bytes_total,
+                busy_ms_total: busy_ms(&drive.known.path) as u64,
+                errors_total: drive.errors_total + reads.errors,
+            }
+        });
+        let is_unused = |path: &&Drive| path.is_listed && self.accounts.iter().all(|it| it.known.path != path.path);
+        let unused = self.paths.iter().filter(is_unused).map(|path| DriveMetrics {
+            path: path.path.clone(),
+            problem: Some(self.problem_at(path)),
+            ..DriveMetrics::default()
+        });
+        let mut all = Vec::from_iter(known.chain(unused));
+        all.sort_by(|a, b| a.path.cmp(&b.path));
+        (!all.is_empty() && (self.policy.is_allowed || !self.is_empty())).then_some(all)
+    }
+}
+
+impl Account {
+    fn lose(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.known.is_lost, true) {
+            tracing::error!(path = self.known.path, "a drive is lost; its values will be repaired from peers");
+            cx.checkpoints.request();
+        }
+    }
+
+    pub fn is_away(&self) -> bool {
+        self.state() == DriveState::Away
+    }
+
+    pub fn is_away_or_doubted(&self) -> bool {
+        self.is_away() || self.is_doubted
+    }
+}

@@ -1,0 +1,92 @@
+//! Reads each drive's blobs in turn, in the order in which they lie there. Reading marks any damage for repair.
+//!
+//! A drive that is doubted is read as fast as it can be, and is trusted again once all of it has been.
+
+use super::{
+    Context, Drives,
+    account::Account,
+    lane::{Cursor, Lane},
+};
+use crate::{
+    Result,
+    cleanup::search::{Tenants, disk_bytes},
+    disk::{DriveNumber, MountId, SegmentId},
+    drive::FILES_ON_A_DRIVE,
+    jobs::ColdTask,
+    model::Located,
+    space::State,
+};
+use oncekv_types::DriveState;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+struct Progress {
+    lane: Lane,
+    is_reading: bool,
+    /// Under which the lane began its file, and that file.
+    file: Option<(MountId, SegmentId)>,
+}
+
+#[derive(Default)]
+pub struct Scrub {
+    drives: BTreeMap<DriveNumber, Progress>,
+    pub bytes_total: u64,
+}
+
+impl Scrub {
+    pub fn run(&mut self, drives: &mut Drives, cx: &mut Context) {
+        self.drives.retain(|&number, it| drives.get(number).is_some() || it.lane.is_searching() || it.is_reading);
+        for drive in drives.accounts.iter_mut().filter(|drive| drive.state() == DriveState::Up) {
+            let progress = self.drives.entry(drive.known.number).or_default();
+            let is_due = drive.is_doubted || cx.now >= progress.lane.rests_until;
+            if is_due && !progress.is_reading && !progress.lane.is_searching() {
+                progress.go_on(drive, cx);
+            }
+        }
+    }
+
+    /// Returns the blobs to read. [`Scrub::on_read`] must follow, unless there are none.
+    pub fn on_search(&mut self, number: DriveNumber, drives: &Drives, cx: &Context) -> Result<Vec<Located>> {
+        let progress = self.drives.get_mut(&number).expect("it has a job under way");
+        let blobs = progress.lane.on_search()?;
+        let capacity_bytes = drives.get(number).map_or(0, |drive| drive.known.capacity_bytes);
+        let share = disk_bytes(&blobs) as f64 / capacity_bytes.max(1) as f64;
+        progress.lane.rests_until = cx.now + cx.settings.cold.scrub_period.mul_f64(share.min(1.0));
+        (progress.is_reading, self.bytes_total) = (!blobs.is_empty(), self.bytes_total + disk_bytes(&blobs));
+        Ok(blobs)
+    }
+
+    /// Unless the drive `has_answered`, the file is read again.
+    pub fn on_read(&mut self, number: DriveNumber, has_answered: bool) {
+        let progress = self.drives.get_mut(&number).expect("it has a job under way");
+        progress.is_reading = false;
+        progress.file.take_if(|_| !has_answered);
+    }
+}
+
+impl Progress {
+    fn go_on(&mut self, drive: &mut Account, cx: &mut Context) {
+        let (mount, number) = (drive.mount.expect("it is up"), drive.known.number);
+        match self.file.filter(|(id, _)| *id == mount.id) {
+            None => self.lane.cursor = None,
+            Some((_, file)) if self.lane.cursor.is_none() => drive.known.scrub_from = file.count() + 1,
+            Some(_) => {}
+        }
+        if self.lane.cursor.is_none() {
+            let last = drive.known.scrub_from.min(FILES_ON_A_DRIVE).checked_sub(1);
+            let last = last.map(|count| SegmentId::cold(number, count));
+            let mut files = cx.space.cold.on(number).into_iter().flat_map(|files| files.after(last));
+            self.file =
+                files.find(|(_, file)| file.live > 0 && file.state != State::Gone).map(|(id, _)| (mount.id, id));
+            self.lane.cursor = self.file.map(|(_, id)| Cursor::File(Tenants::new(cx.index, id, false)));
+        }
+        if self.lane.cursor.is_none() {
+            (drive.known.scrub_from, self.lane.rests_until) = (0, cx.now + cx.settings.scrub_rest);
+            if std::mem::take(&mut drive.is_doubted) {
+                drive.known.purges = mount.label.purges;
+                cx.checkpoints.request();
+            }
+        }
+        self.lane.search(cx.index.view(), cx.settings.cold.step_bytes / 2, ColdTask::FindToScrub(number), cx.jobs);
+    }
+}

@@ -1,0 +1,534 @@
+//! A store with drives beside a small flash.
+
+use crate::{
+    bays::{Bays, Platter},
+    rig::{MIB, Rig, key},
+};
+use bytes::Bytes;
+use oncekv_storage::{
+    DrivePolicy, Erasing, Inspection, Located, Reading, Room, Settings,
+    disk::{DiskError, FileId, LostSpan, Scope},
+    read_remnants,
+};
+use oncekv_types::{DriveMetrics, DriveProblem, DriveState, Form, Key, Span, Value, Version};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+const FLASH_BYTES: u64 = 16 * MIB;
+const DRIVE_BYTES: u64 = 32 * MIB;
+const VALUE_BYTES: usize = 64 << 10;
+const LOST_AFTER: Duration = Duration::from_secs(20);
+const PATHS: [&str; 3] = ["/a", "/b", "/c"];
+
+/// The rig, and a peer that has every value.
+struct Node {
+    rig: Rig,
+    peer: BTreeMap<Version, Value>,
+}
+
+impl Node {
+    fn new() -> Self {
+        let mut settings = Settings::new(FLASH_BYTES);
+        settings.cold.step_bytes = 256 << 10;
+        let mut node = Self { rig: Rig::new(settings), peer: BTreeMap::new() };
+        node.rig.policy = DrivePolicy { is_allowed: true, lost_after: Some(LOST_AFTER) };
+        for (id, path) in (1..).zip(PATHS) {
+            node.bays(|bays| (bays.listed.insert(path.into()), bays.mount(path, Platter::blank(id, DRIVE_BYTES))));
+        }
+        node.wait(1);
+        node
+    }
+
+    /// With about three times what its flash holds.
+    fn loaded() -> Self {
+        let mut node = Self::new();
+        node.put(0..400);
+        node.wait(2);
+        node
+    }
+
+    fn bays<T>(&self, call: impl FnOnce(&mut Bays) -> T) -> T {
+        call(&mut self.rig.disk.image().bays)
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        (0..10 * seconds).for_each(|_| self.rig.tick());
+    }
+
+    fn restart(&mut self) {
+        self.rig.reopen().unwrap();
+        self.wait(1);
+    }
+
+    fn try_put(&mut self, number: usize, size_bytes: usize) -> bool {
+        let value = self.rig.value(size_bytes);
+        let fits = self.rig.store.spare_bytes() > size_bytes as u64
+            && self.rig.put_all(vec![(key(number), value.clone(), Form::Plain)]);
+        self.peer.extend(fits.then(|| (self.rig.record(&key(number)).item.version, value)));
+        fits
+    }
+
+    #[track_caller]
+    fn put(&mut self, numbers: impl IntoIterator<Item = usize>) {
+        for number in numbers {
+            assert!(self.try_put(number, VALUE_BYTES), "{number} was refused: {:?}", self.rig.store);
+        }
+    }
+
+    fn delete(&mut self, numbers: impl IntoIterator<Item = usize>) {
+        for key in numbers.into_iter().map(key) {
+            self.rig.store.view().item(&key).unwrap().inspect(|old| self.rig.store.delete(&key, old));
+        }
+    }
+
+    fn blobs(&self) -> Vec<Located> {
+        self.rig.store.view().items(&Span::all()).flatten().flat_map(|(key, it)| it.locate_all(&key)).collect()
+    }
+
+    fn unreadable(&mut self) -> usize {
+        let blobs = self.blobs();
+        self.rig.read(blobs).iter().filter(|value| value.is_none()).count()
+    }
+
+    /// Returns how many blobs the peer has given.
+    fn repair(&mut self) -> usize {
+        let mut given = 0;
+        for _ in 0..600 {
+            self.rig.tick();
+            for key in self.rig.store.needing_repair(&Span::all(), 16).unwrap() {
+                for blob in self.rig.record(&key).locate_missing(&key) {
+                    let value = self.peer[&blob.version].clone();
+                    assert!(self.rig.has_room(value.size_bytes().next_multiple_of(4096)), "{:?}", self.rig.store);
+                    given +=
+                        usize::from(self.rig.store.repair(vec![(key.clone(), blob.version, value)]).unwrap().is_some());
+                    self.rig.settle();
+                }
+            }
+            if !self.rig.store.lacks_values() {
+                self.rig.checkpoint();
+                self.rig.assert_all_readable();
+                return given;
+            }
+        }
+        panic!("it still lacks values: {:?}", self.rig.store)
+    }
+
+    fn drives(&self) -> Vec<DriveMetrics> {
+        self.rig.store.metrics().tiers.map_or(Vec::new(), |tiers| tiers.drives)
+    }
+
+    fn states(&self) -> Vec<DriveState> {
+        self.drives().iter().map(|drive| drive.state).collect()
+    }
+
+    fn files(&self) -> Vec<FileId> {
+        self.bays(|bays| bays.mounted.values().flat_map(|(_, it)| it.files.keys().copied()).collect())
+    }
+
+    fn values(&self, numbers: Range<usize>) -> Vec<Value> {
+        numbers.map(|number| self.peer[&self.rig.record(&key(number)).item.version].clone()).collect()
+    }
+
+    /// How many of these a drive has the first bytes of.
+    fn count_on_drives(&self, values: &[Value]) -> usize {
+        self.bays(|bays| {
+            let files = bays.mounted.values().flat_map(|(_, platter)| platter.files.values());
+            let starts =
+                std::collections::BTreeSet::from_iter(files.flat_map(|it| it.chunks(4096)).map(|it| &it[..32]));
+            values.iter().filter(|value| starts.contains(&value.bytes()[..32])).count()
+        })
+    }
+
+    fn purge(&mut self) -> Erasing {
+        self.rig.store.start_erasing(Scope::all());
+        while matches!(self.rig.store.erasing(), Erasing::UnderWay(_)) {
+            self.rig.tick();
+        }
+        self.rig.store.erasing()
+    }
+
+    /// Returns the flash that it had.
+    fn swap_flash(&mut self, mut flash: crate::rig::Image) -> crate::rig::Image {
+        (flash.bays, flash.witness) = (self.bays(|bays| bays.clone()), None);
+        let had = std::mem::replace(&mut *self.rig.disk.image(), flash);
+        self.restart();
+        had
+    }
+}
+
+#[test]
+fn a_load_of_several_times_the_flash_is_written_to_the_drives_once() {
+    let mut node = Node::new();
+    node.put(0..1000);
+    node.wait(2);
+    node.rig.checkpoint();
+    let (tiers, loaded_bytes) = (node.rig.store.metrics().tiers.unwrap(), 1000 * VALUE_BYTES as u64);
+    assert_eq!(node.bays(|bays| bays.written_bytes), loaded_bytes - tiers.flash_live_bytes);
+    assert!(tiers.drives.iter().all(|drive| drive.live_bytes > loaded_bytes / 4), "{tiers:?}");
+    node.restart();
+    node.rig.assert_all_readable();
+
+    let mut inspection = Inspection::default();
+    inspection.run(&*node.rig.disk, |_| {}).unwrap();
+    assert_eq!((inspection.keys, inspection.faults), (1000, 0));
+    node.bays(|bays| bays.unmount("/b"));
+    inspection.run(&*node.rig.disk, |_| {}).unwrap();
+    assert!(inspection.examples[0].ends_with("it was last seen at /b"), "{:?}", inspection.examples);
+}
+
+#[test]
+fn nothing_moves_until_the_flash_fills_and_then_the_old_and_large_go() {
+    let mut node = Node::new();
+    (0..40).for_each(|number| assert!(node.try_put(number, if number % 2 == 0 { 100_000 } else { 8000 })));
+    node.wait(60);
+    assert_eq!(node.files(), []);
+    let mut next = 40;
+    while node.files().is_empty() {
+        node.put([next]);
+        node.wait(1);
+        next += 1;
+    }
+    let moved = Vec::from_iter((0..next).filter(|&number| node.count_on_drives(&node.values(number..number + 1)) > 0));
+    assert!(moved.len() > 10 && moved.iter().all(|number| number % 2 == 0 && *number < 40), "{moved:?} of {next}");
+}
+
+#[test]
+fn full_drives_refuse_puts_and_deletes_make_room_again() {
+    let mut node = Node::new();
+    let count = (0..).take_while(|&number| node.try_put(number, VALUE_BYTES)).count();
+    assert!((count * VALUE_BYTES) as u64 > 3 * DRIVE_BYTES / 10 * 9 + FLASH_BYTES / 4, "{:?}", node.rig.store);
+    node.wait(3);
+    assert!(node.rig.store.metrics().full);
+    node.delete((0..count).step_by(4));
+    node.put(count..count + count / 5);
+    node.rig.assert_all_readable();
+}
+
+#[test]
+fn overwrites_of_drives_that_are_three_quarters_full_copy_little() {
+    let (mut node, mut rng) = (Node::new(), StdRng::seed_from_u64(1));
+    let count = (3 * DRIVE_BYTES / 4 * 3) as usize / VALUE_BYTES;
+    node.put(0..count);
+    let mut turnover = |node: &mut Node| {
+        for _ in 0..count / 8 {
+            node.put([(); 8].map(|()| rng.random_range(0..count)));
+            node.rig.tick();
+        }
+        node.peer.clear();
+        node.bays(|bays| bays.written_bytes)
+    };
+    let (before, after) = (turnover(&mut node), turnover(&mut node));
+    assert!(after - before < (count * VALUE_BYTES) as u64 / 10 * 27, "{} for each", (after - before) / count as u64);
+    node.rig.assert_all_readable();
+}
+
+#[test]
+fn a_drive_that_is_away_marks_nothing_and_keeps_the_node_from_being_whole() {
+    let mut node = Node::loaded();
+    let platter = node.bays(|bays| bays.unmount("/b"));
+    let unreadable = node.unreadable();
+    node.wait(5);
+    node.put(400..600);
+    let store = &node.rig.store;
+    assert!(store.lacks_values() && !store.is_missing_any() && store.metrics().missing_values > 0);
+    assert_eq!(store.away_bytes(), (unreadable * VALUE_BYTES) as u64);
+    assert_eq!(node.blobs().iter().filter(|blob| store.is_on_away_drive(blob)).count(), unreadable);
+    assert_eq!(node.states(), [DriveState::Up, DriveState::Away, DriveState::Up]);
+    node.bays(|bays| bays.mount("/b", platter));
+    assert_eq!(node.repair(), 0);
+}
+
+#[test]
+fn a_store_lacks_values_from_its_start_until_it_has_listed_its_drives() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    node.rig.reopen().unwrap();
+    assert!(node.rig.store.lacks_values());
+    node.rig.tick();
+    assert!(!node.rig.store.lacks_values());
+}
+
+#[test]
+fn a_lost_drive_is_repaired_and_is_emptied_if_it_returns() {
+    let mut node = Node::loaded();
+    let platter = node.bays(|bays| bays.unmount("/b"));
+    let unreadable = node.unreadable();
+    assert_eq!(node.repair(), unreadable);
+    assert_eq!(node.states(), [DriveState::Up, DriveState::Lost, DriveState::Up]);
+    node.restart();
+    node.bays(|bays| bays.mount("/b", platter));
+    node.wait(1);
+    assert_eq!((node.states(), node.bays(|bays| bays.at("/b").files.len())), (vec![DriveState::Up; 3], 0));
+}
+
+#[test]
+fn a_lost_drive_that_returns_still_has_the_values_that_no_peer_gave() {
+    let mut node = Node::loaded();
+    let platter = node.bays(|bays| bays.unmount("/b"));
+    node.wait(2 * LOST_AFTER.as_secs());
+    assert!(node.rig.store.is_missing_any());
+    node.restart();
+    node.bays(|bays| bays.mount("/b", platter));
+    node.put(400..1000);
+    node.wait(5);
+    assert_eq!(node.unreadable(), 0);
+}
+
+#[test]
+fn a_drive_that_is_replaced_is_lost_at_once() {
+    let mut node = Node::loaded();
+    node.rig.policy.lost_after = None;
+    node.bays(|bays| bays.mount("/b", Platter::blank(9, DRIVE_BYTES)));
+    assert!(node.repair() > 50);
+    node.wait(1);
+    assert_eq!(node.states(), [DriveState::Up; 3]);
+}
+
+#[test]
+fn drives_may_exchange_their_paths() {
+    let mut node = Node::loaded();
+    node.bays(|bays| {
+        let [a, b] = ["/a", "/b"].map(|path| bays.unmount(path));
+        (bays.mount("/a", b), bays.mount("/b", a))
+    });
+    node.put(400..600);
+    assert_eq!(node.repair(), 0);
+    assert_eq!(node.states(), [DriveState::Up; 3]);
+}
+
+#[test]
+fn an_old_copy_of_a_drive_shows_before_any_read() {
+    let mut node = Node::loaded();
+    let old = node.bays(|bays| bays.at("/b").clone());
+    node.put(400..600);
+    node.bays(|bays| bays.mount("/b", old));
+    node.wait(1);
+    assert!(node.rig.store.is_missing_any() && node.rig.store.metrics().damaged_values_total == 0);
+    assert!(node.repair() > 20);
+}
+
+#[test]
+fn a_drive_that_is_taken_off_the_list_is_read_until_it_is_empty_and_never_written() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    let before = node.bays(|bays| (bays.listed.remove("/b"), bays.at("/b").clone()).1);
+    node.restart();
+    node.wait(10);
+    assert_eq!(Vec::from_iter(node.drives().into_iter().map(|drive| drive.path)), ["/a", "/c"]);
+    assert!(node.bays(|bays| bays.watched.len() == 2 && bays.unmount("/b") == before));
+    node.restart();
+    assert_eq!(node.repair(), 0);
+}
+
+#[test]
+fn a_new_flash_leaves_the_drives_of_the_old_one_alone() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    let before = node.bays(|bays| bays.mounted.clone());
+    let old = node.swap_flash(Default::default());
+    assert!((0..400).any(|number| !node.try_put(number, VALUE_BYTES)));
+    assert!(node.drives().iter().all(|drive| drive.problem == Some(DriveProblem::Foreign)));
+    assert!(node.bays(|bays| bays.mounted == before));
+    node.swap_flash(old);
+    assert_eq!((node.blobs().len(), node.unreadable()), (400, 0));
+}
+
+#[test]
+fn no_drive_is_taken_before_format_7() {
+    let mut rig = Rig::new(Settings::new(FLASH_BYTES));
+    rig.disk.image().bays.listed.insert("/a".into());
+    rig.disk.image().bays.mount("/a", Platter::blank(1, DRIVE_BYTES));
+    (0..20).for_each(|_| rig.tick());
+    assert_eq!((rig.store.metrics().tiers, rig.disk.image().bays.at("/a").label.owner), (None, None));
+}
+
+#[test]
+fn an_old_flash_removes_no_file_that_the_current_one_needs() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    let old = node.rig.disk.image().clone();
+    node.put(400..900);
+    node.rig.checkpoint();
+    let current = node.swap_flash(old);
+    node.delete(0..400);
+    node.put(1000..1200);
+    node.wait(30);
+    node.swap_flash(current);
+    assert_eq!((node.blobs().len(), node.unreadable()), (900, 0));
+}
+
+#[test]
+fn an_old_flash_takes_the_room_of_later_files_once_it_needs_that() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    let old = node.rig.disk.image().clone();
+    node.put(400..1200);
+    node.swap_flash(old);
+    node.put(400..1200);
+    node.rig.assert_all_readable();
+}
+
+#[test]
+fn an_old_flash_finds_what_a_later_purge_has_zeroed() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    let old = node.rig.disk.image().clone();
+    node.delete((0..400).step_by(3));
+    assert_eq!(node.purge(), Erasing::Finished);
+    node.swap_flash(old);
+    assert!(node.rig.store.is_missing_any());
+    assert!(node.repair() > 50);
+}
+
+#[test]
+fn a_purge_leaves_no_deleted_value_on_a_drive_and_fails_while_one_is_away() {
+    let mut node = Node::loaded();
+    let deleted = node.values(0..400).into_iter().step_by(3).collect::<Vec<_>>();
+    node.delete((0..400).step_by(3));
+    let platter = node.bays(|bays| bays.unmount("/b"));
+    node.rig.policy.lost_after = None;
+    assert_eq!(node.purge(), Erasing::Failed("the drive /b is away; see `oncekv status`".into()));
+    node.bays(|bays| bays.mount("/b", platter));
+    assert!(node.count_on_drives(&deleted) > 0);
+    // As a write does that lands after it has failed.
+    node.wait(1);
+    node.bays(|bays| bays.at("/a").files.last_entry().unwrap().get_mut().extend(deleted[0].bytes()));
+    assert_eq!((node.purge(), node.count_on_drives(&deleted)), (Erasing::Finished, 0));
+    node.rig.assert_all_readable();
+}
+
+#[test]
+fn the_scrub_finds_damage_on_a_drive() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    node.rig.settings.cold.scrub_period = Duration::from_secs(20);
+    node.restart();
+    node.bays(|bays| bays.at("/c").files.values_mut().for_each(|file| file[100] ^= 1));
+    node.wait(90);
+    assert_eq!(node.repair(), node.drives()[2].errors_total as usize + node.rig.store.damaged_keys().len());
+    assert!(node.rig.store.damaged_keys().len() > 10);
+}
+
+#[test]
+fn a_read_that_hangs_on_a_drive_holds_up_no_put() {
+    let mut node = Node::loaded();
+    assert!(matches!(node.rig.store.read_uncached(node.blobs()), Reading::Started(_)));
+    node.rig.holds_drive_reads = true;
+    node.put(400..800);
+    assert_ne!(node.rig.store.room(VALUE_BYTES as u64), Room::Never);
+    node.delete(0..400);
+    node.wait(10);
+    node.rig.holds_drive_reads = false;
+    assert_eq!(node.rig.settle().iter().flatten().count(), 400, "what was located just before must be there");
+}
+
+#[test]
+fn a_pin_outlasts_a_load_larger_than_the_flash() {
+    let mut node = Node::loaded();
+    let ((pin, _), blobs) = (node.rig.store.pin(Span::all()), node.blobs());
+    node.delete(0..100);
+    node.put(400..1000);
+    assert!(node.rig.store.is_pinned(pin) && node.rig.read(blobs).iter().all(Option::is_some));
+}
+
+#[test]
+fn a_salvage_keeps_the_items_on_drives_and_the_files_of_those_that_it_has_lost() {
+    let row = |number| Bytes::from([b"k", key(number).raw()].concat());
+    let span = |start: &'static str, end: &'static str| LostSpan { start: start.into(), end: end.into() };
+    for span in [span("k", "l"), span("k", "y"), LostSpan::all()] {
+        let mut node = Node::loaded();
+        node.rig.checkpoint();
+        let lost = node.values(0..100);
+        (0..100).for_each(|number| _ = node.rig.disk.image().rows.0.remove(&row(number)));
+        node.rig.disk.image().rows.0.insert(span.key(), Bytes::new());
+        let on_drives = node.count_on_drives(&lost);
+        node.restart();
+        node.rig.store.forget_loss();
+        node.rig.checkpoint();
+        node.restart();
+        node.wait(5);
+        node.rig.assert_all_readable();
+        assert_eq!((node.blobs().len(), node.count_on_drives(&lost)), (300, on_drives));
+        let mut keys = Vec::<Key>::new();
+        read_remnants(&*node.rig.disk, |remnant| {
+            keys.extend(remnant.key);
+            Ok::<_, DiskError>(())
+        })
+        .unwrap();
+        assert_eq!(keys.len(), 100);
+
+        node.rig.store.give_up_unlisted();
+        node.rig.store.forget_lost_batches();
+        assert_eq!((node.purge(), node.count_on_drives(&lost)), (Erasing::Finished, 0));
+    }
+}
+
+#[test]
+fn a_lost_list_of_extents_is_made_again_for_the_drives() {
+    for (start, end) in [("x", "y"), ("s", "y")] {
+        let mut node = Node::loaded();
+        node.rig.checkpoint();
+        let (span, rows) = (LostSpan { start: start.into(), end: end.into() }, node.rig.disk.image().rows.0.clone());
+        let lost = rows.keys().filter(|row| (&span.start..&span.end).contains(row));
+        lost.step_by(2).for_each(|row| _ = node.rig.disk.image().rows.0.remove(row));
+        node.rig.disk.image().rows.0.insert(span.key(), Bytes::new());
+        node.restart();
+        node.rig.store.forget_loss();
+        node.rig.store.give_up_unlisted();
+        node.put(400..600);
+        assert_eq!(node.repair(), 0);
+    }
+}
+
+/// Jobs on drives end in any order, and drives come and go in between.
+#[test]
+fn whatever_drives_do_a_store_that_says_it_is_whole_can_read_every_value() {
+    const KEYS: usize = 500;
+    let seeds = std::env::var("SEEDS").map_or(3, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let (mut node, mut rng) = (Node::new(), StdRng::seed_from_u64(seed));
+        let (mut shelf, mut old) = (BTreeMap::new(), BTreeMap::new());
+        node.rig.delays_drive_jobs = true;
+        for step in 0..400 {
+            let (path, [from, to]) = (PATHS[rng.random_range(0..3)], [(); 2].map(|()| rng.random_range(0..KEYS)));
+            let [source, replaced] = [from, to].map(|number| node.rig.store.view().item(&key(number)).unwrap());
+            let (store, is_mounted) = (&mut node.rig.store, !shelf.contains_key(path));
+            match (rng.random_range(0..60), source.filter(|_| from != to)) {
+                (0..6, Some(it)) => store.share((&key(from), &it), &key(to), replaced.as_ref(), it.item.clone(), None),
+                (6..12, Some(it)) => {
+                    store.rename((&key(from), &it), &key(to), replaced.as_ref(), it.item.clone(), None)
+                }
+                (12..14, _) => node.delete(from..from + 10),
+                (14, _) if is_mounted => _ = shelf.insert(path, node.bays(|bays| bays.unmount(path))),
+                (15..20, _) if !is_mounted => node.bays(|bays| bays.mount(path, shelf.remove(path).unwrap())),
+                (20, _) if is_mounted => _ = old.insert(path, node.bays(|bays| bays.at(path).clone())),
+                (21, _) if is_mounted => {
+                    let platter = old.remove(path).unwrap_or(Platter::blank(100 + step, DRIVE_BYTES));
+                    node.bays(|bays| bays.mount(path, platter));
+                }
+                (22, _) => {
+                    node.rig.checkpoint();
+                    node.rig.reopen().unwrap();
+                }
+                (23, _) => node.wait(rng.random_range(0..30)),
+                (24, _) if shelf.is_empty() => {
+                    node.repair();
+                    let live = Vec::from_iter(node.blobs().iter().map(|blob| blob.version));
+                    let dead = node.peer.extract_if(.., |version, _| !live.contains(version));
+                    let dead = Vec::from_iter(dead.map(|(_, value)| value));
+                    node.wait(3);
+                    assert_eq!((node.purge(), node.count_on_drives(&dead)), (Erasing::Finished, 0));
+                }
+                _ => (0..10).for_each(|_| _ = node.try_put(rng.random_range(0..KEYS), rng.random_range(100..250_000))),
+            }
+            node.rig.tick();
+            node.rig.store.audit().unwrap();
+            if step % 10 == 0 && !node.rig.store.lacks_values() {
+                assert_eq!(node.unreadable(), 0, "step {step}");
+            }
+        }
+        shelf.into_iter().for_each(|(path, platter)| node.bays(|bays| bays.mount(path, platter)));
+        node.repair();
+    }
+}
