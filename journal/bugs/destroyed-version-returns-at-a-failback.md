@@ -1,11 +1,13 @@
-# A version that the old source had destroyed returns when it follows the new one (open)
+# A version that the old source had destroyed returned when it followed the new one
 
 **Found by** a test of the new copies, before their release.
 
-**How it shows.** A client destroys a key's current version at the old source, and that never reaches the target. After the promotion, the key is saved at the new source, which keeps the version. The mirror back brings it to the old source, with no divergence, and `--overwrite` doesn't list it. No value is lost.
+**How it showed.** A client destroyed a key's current version at the old source, and that never reached the target. After the promotion, the key was saved at the new source, which kept the version. The mirror back brought it to the old source, with no divergence, and `--overwrite` didn't list it.
 
-**Cause.** A row that the target lacks counts as destroyed there only if the source hasn't written it since the sites were equal. A version that turns from current to kept, or back, is written anew, and its row doesn't say when it was first written in the cluster's time.
+**Cause.** A row that the target lacked counted as destroyed there only if the source hadn't written it since the sites were equal. A version that turns from current to kept, or back, is written anew.
 
-**Until it is fixed,** destroy the version again at the new source. A fix could look for the target's note of each destroyed version among the source's changed rows.
+**Fix.** Such a row now keeps the stamp since which its key has had that version (`Item::first_stamp`), in 12 bytes. A version from before the sites were equal, that the target has in no row, has been destroyed there.
 
-**Test.** `the_old_site_keeps_a_version_destroyed_that_the_new_one_has_replaced` is expected to fail.
+A tombstone for each destroyed version would have cost less. But a purge erases it, and a purge is what often follows. Dates don't tell either, since clients give them, and moves keep them.
+
+**Test.** `the_old_site_keeps_a_version_destroyed_that_the_new_one_has_replaced_or_brought_back` and `a_drill_at_a_third_site_keeps_a_version_destroyed_that_has_been_replaced_since`.

@@ -6,6 +6,6 @@
 
 **Cause.** A target installs a round range by range, and the second mirror's cut could fall in between.
 
-**Fix.** If its source is a copy, a mirror reads that one's notes before and after the cut, and takes another unless no install was under way. So does a backup. A standby's install leaves no such note, so restore it before you copy it, not meanwhile.
+**Fix.** If its source is a copy, a mirror reads that one's notes before and after the cut, and takes another unless no install was under way. So does a backup. [A later fix](backup-of-a-standby-may-be-torn.md) has the cluster do that, for standbys too.
 
 **Test.** `neither_a_third_site_nor_a_backup_gets_a_cut_of_a_target_that_has_installed_half_of_a_round`.

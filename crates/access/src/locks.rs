@@ -34,10 +34,15 @@ impl Access {
         let own = self.all_rules().await?;
         // Its serial comes later, and so is no less than theirs.
         let serial_floor = self.rules.serial().await? + serial_offset(&own) + 1;
-        let (source, table) = (copies(&own).remove(prefix), exported(own));
-        let inherited = inherited(&table, prefix);
-        let within = table.into_iter().filter(|(own, _)| own.starts_with(prefix)).collect();
-        Ok((CopiedRules { within, inherited, serial_floor }, source))
+        let source = copies(&own).remove(prefix);
+        Ok((copied(exported(own), prefix, serial_floor), source))
+    }
+
+    /// As of now: the copies that share keys with the prefix, and a number that rises whenever any copy ends.
+    pub async fn copies_overlapping(&self, prefix: &str) -> Result<(Vec<String>, u64), Error> {
+        let table = self.all_rules().await?;
+        let overlaps = |other: &String| other.starts_with(prefix) || prefix.starts_with(other);
+        Ok((copies(&table).into_keys().filter(overlaps).collect(), serial_offset(&table)))
     }
 
     /// Returns once every write that a client has sent there is decided, and no later one can apply.
@@ -84,9 +89,12 @@ impl Access {
 
     /// Returns once every leader takes writes there, under the source's rules.
     pub async fn unlock_copy(&self, through: &dyn Service, prefix: &str) -> Result<(), AccessError> {
-        let unlock = |table: &mut Table| match unlock(table, prefix) {
-            Some(theirs) => inherited(table, prefix).check_bucket_against(&theirs).map_err(AccessError::BucketDiffers),
-            None => Ok(()),
+        let unlock = |table: &mut Table| {
+            if copies(table).contains_key(prefix) {
+                table.entry(String::new()).or_default().serial_offset = NonZeroU64::new(serial_offset(table) + 1);
+            }
+            let Some(theirs) = unlock(table, prefix) else { return Ok(()) };
+            inherited(table, prefix).check_bucket_against(&theirs).map_err(AccessError::BucketDiffers)
         };
         self.write_table(through, unlock).await?;
         self.spread_rules(prefix).await
@@ -147,6 +155,17 @@ pub(crate) fn serial_offset(table: &Table) -> u64 {
     table.get("").and_then(|rules| rules.serial_offset).map_or(0, u64::from)
 }
 
+/// Of an [exported] table.
+fn copied(mut table: Table, prefix: &str, serial_floor: u64) -> CopiedRules {
+    let mut inherited = inherited(&table, prefix);
+    if let Some(own) = table.get_mut(prefix).filter(|own| own.is_inherited) {
+        inherited.rule = own.rule;
+        own.set_rule(None);
+    }
+    table.retain(|own, rules| own.starts_with(prefix) && *rules != PrefixRules::default());
+    CopiedRules { within: table, inherited, serial_floor }
+}
+
 fn replace(table: &mut Table, prefix: &str, rules: &CopiedRules, offset: u64) -> Result<(), AccessError> {
     let lock = table.get(prefix).and_then(|rules| rules.copy.clone()).ok_or(AccessError::NotACopy)?;
     let offset = offset.max(serial_offset(table));
@@ -158,12 +177,14 @@ fn replace(table: &mut Table, prefix: &str, rules: &CopiedRules, offset: u64) ->
     Ok(())
 }
 
-/// Gives what the prefix inherited at its source. If this site's shorter prefixes have another rule, it gets that as its own.
+/// Gives what the prefix inherited at its source. If this site's shorter prefixes have another rule, that is set on the prefix.
 fn unlock(table: &mut Table, prefix: &str) -> Option<PrefixRules> {
     let here = inherited(table, prefix).rule.unwrap_or_default();
     let own = table.get_mut(prefix)?;
     let theirs = *own.copy.take()?.inherited?;
-    own.rule = own.rule.or(Some(theirs.rule.unwrap_or_default()).filter(|rule| *rule != here));
+    if own.rule.is_none() && theirs.rule.unwrap_or_default() != here {
+        (own.rule, own.is_inherited) = (Some(theirs.rule.unwrap_or_default()), true);
+    }
     Some(theirs)
 }
 
@@ -215,8 +236,7 @@ mod tests {
         };
         for (source, prefix) in (0..6u32.pow(4)).flat_map(|it| ["", "b", "b/", "b/c"].map(|prefix| (table(it), prefix)))
         {
-            let within = source.clone().into_iter().filter(|(own, _)| own.starts_with(prefix)).collect();
-            let rules = CopiedRules { within, inherited: inherited(&source, prefix), serial_floor: 0 };
+            let rules = copied(source.clone(), prefix, 0);
             for mut target in (0..6u32.pow(3)).step_by(7).map(table) {
                 target.entry(prefix.into()).or_default().copy = Some(CopyLock::default());
                 replace(&mut target, prefix, &rules, 0).unwrap();
@@ -224,6 +244,10 @@ mod tests {
                 let theirs = unlock(&mut target, prefix).unwrap();
                 if inherited(&target, prefix).bucket == theirs.bucket {
                     assert_eq!(effects(&target, prefix), effects(&source, prefix), "{source:?} gave {target:?}");
+                    let mut back = source.clone();
+                    back.entry(prefix.into()).or_default().copy = Some(CopyLock::default());
+                    replace(&mut back, prefix, &copied(exported(target), prefix, 0), 0).unwrap();
+                    assert_eq!(exported(back), source, "after a switch there and back");
                 }
             }
         }

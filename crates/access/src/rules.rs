@@ -97,7 +97,7 @@ impl Access {
             let (since_unix_ms, since_serial) =
                 before.map_or((now_unix_ms, serial), |it| (it.since_unix_ms, it.since_serial));
             let expire = expire_after_s.map(|after_s| Expire { after_s, since_unix_ms, since_serial });
-            table.entry(prefix.into()).or_default().rule = Some(Rule { history, expire });
+            table.entry(prefix.into()).or_default().set_rule(Some(Rule { history, expire }));
         })
         .await
     }
@@ -139,7 +139,7 @@ impl Access {
     pub async fn remove_rule(&self, caller: &Grant, prefix: &str) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         self.change_rules(&*caller.guard(&self.service), prefix, |table| {
-            table.entry(prefix.into()).or_default().rule = None
+            table.entry(prefix.into()).or_default().set_rule(None)
         })
         .await
     }

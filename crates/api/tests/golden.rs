@@ -45,5 +45,7 @@ fn a_copy_s_notes() {
         backlog: Some(Backlog { from: key(), began: point(10) }),
     };
     golden.variants([Note::Plan(plan.into()), Note::Part(part.into()), Note::Heartbeat(1)]);
+    let pieces_seen = Some(Recoveries { eras: 2, greatest: (3, Stamp(4)) });
+    golden.record(Plan { installed: 1, pieces_seen, ..Plan::new(Origin::Backups, 1, 2, 3) });
     insta::assert_snapshot!(golden);
 }

@@ -103,10 +103,7 @@ impl Options {
     }
 
     fn job(&self, cluster: &Cluster) -> Result<Job> {
-        let status = wait(cluster.status())?;
-        let overlaps = |other: &&String| other.starts_with(&self.prefix) || self.prefix.starts_with(*other);
-        let mirrored = status.mirrors.keys().filter(overlaps).map(|it| crate::site::site(cluster, it, "the cluster"));
-        let (scans_ended_before, mirrored) = (scans_ended(&status), mirrored.collect::<Result<_>>()?);
+        let scans_ended_before = scans_ended(&wait(cluster.status())?);
         let client = &cluster.client;
         let settings = Settings { ca: cluster.ca.as_deref(), ..Settings::default() };
         let earlier =
@@ -131,7 +128,7 @@ impl Options {
             first_point: None,
             began: SystemTime::now(),
             scans_ended_before,
-            mirrored,
+            site: crate::site::site(cluster, &self.prefix, "the cluster")?,
             meter: Meter::new(),
             compresses: self.compress.map_or(!self.asks_for_plain_tar(), |kind| kind == Compression::Zstd),
         })

@@ -246,7 +246,7 @@ impl Worker<'_> {
             header: self.job.header.clone(),
             earlier: Some(Backup::in_parts("its parts".into(), self.repository, saved)),
             first_point: self.plan.point.clone(),
-            mirrored: self.job.mirrored.clone(),
+            site: self.job.site.clone(),
             meter: self.job.meter.sibling(),
             ..*self.job
         };

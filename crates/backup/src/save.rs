@@ -27,7 +27,7 @@ const PAGE_KEYS: u64 = 10_000;
 /// Changed values that are neighbours are read in one request, up to this much.
 const RUN_BYTES: u64 = 2 << 20;
 const RUNS_AT_ONCE: usize = 8;
-/// How often a scan is opened, if the rules change each time, or a mirror installs rows.
+/// How often a scan is opened, if the rules change each time, or a copy installs rows.
 const MOST_OPENINGS: usize = 100;
 const INSTALL_PAUSE: std::time::Duration = std::time::Duration::from_millis(130);
 
@@ -42,8 +42,7 @@ pub struct Job {
     pub began: SystemTime,
     /// How often the nodes had ended scans for their space by then.
     pub scans_ended_before: u64,
-    /// The prefixes among its keys that a mirror keeps.
-    pub mirrored: Vec<oncekv_copy::Site<crate::site::Http>>,
+    pub site: oncekv_copy::Site<crate::site::Http>,
     pub meter: Meter,
     pub compresses: bool,
 }
@@ -59,9 +58,9 @@ impl Job {
         self.header.prefix.is_empty().then(read).transpose().context("can't read the buckets and access keys")
     }
 
-    /// `None` while a mirror installs a round, and so may show half of a batch. Otherwise it changes before one next does.
+    /// `None` while a copy installs a round, and so may show half of a batch. Otherwise it changes before one next does.
     pub fn installed_seals(&self) -> Result<Option<Vec<u64>>> {
-        self.mirrored.iter().map(|site| Ok(wait(site.installed_seal())?)).collect()
+        Ok(wait(self.site.installed_seals())?)
     }
 
     /// As one archive.
@@ -94,6 +93,7 @@ impl Job {
         let mut saver = Saver {
             job: self,
             role,
+            has_all_keys: *span == Span::default(),
             node,
             archive: archive::Writer::new(out, self.began),
             listing: listing::Writer::new()?,
@@ -144,6 +144,8 @@ pub struct Written {
 struct Saver<'a> {
     job: &'a Job,
     role: Role,
+    /// A backup's only part needs no closing archive, and so must be whole itself.
+    has_all_keys: bool,
     node: &'a str,
     archive: archive::Writer<'a>,
     listing: listing::Writer,
@@ -237,19 +239,22 @@ async fn read_batch(mut changes: Changes) -> Result<(Changes, Vec<Change>), Erro
 
 impl Saver<'_> {
     /// Also notes the registries. The rules must be those of the scan's point: under earlier or later ones, a restore would expire keys
-    /// that the source keeps. And at a mirror's target, that point must lie between two installs.
+    /// that the source keeps. And at a copy, that point must lie between two installs.
     fn open<T, S: IntoFuture<Output = Result<T, Error>>>(&mut self, scan: impl Fn() -> S) -> Result<T> {
         let read = || if self.role == Role::Part { Ok(None) } else { self.job.registries() };
-        let seals = || if self.role == Role::Part { Ok(Some(Vec::new())) } else { self.job.installed_seals() };
-        let mut before = read()?;
+        let seals = || if self.has_all_keys { self.job.installed_seals() } else { Ok(Some(Vec::new())) };
+        let (mut before, mut has_met_install) = (read()?, false);
         for _ in 0..MOST_OPENINGS {
             let installed = seals()?;
             if installed.is_none() {
+                has_met_install = true;
                 std::thread::sleep(INSTALL_PAUSE);
                 continue;
             }
             let (scanner, opened, after) = (wait(scan())?, now(), read()?);
-            if installed == seals()? && before.as_ref().map(|it| &it.rules) == after.as_ref().map(|it| &it.rules) {
+            let is_whole = installed == seals()?;
+            has_met_install |= !is_whole;
+            if is_whole && before.as_ref().map(|it| &it.rules) == after.as_ref().map(|it| &it.rules) {
                 self.registries = after.map(|after| with_buckets(after, before.unwrap_or_default().buckets));
                 self.opened = Some(opened);
                 return Ok(scanner);
@@ -257,8 +262,8 @@ impl Saver<'_> {
             before = after;
         }
         anyhow::ensure!(
-            self.job.mirrored.is_empty(),
-            "a mirror has not finished installing its rows; make sure that it runs, or promote its target"
+            !has_met_install,
+            "a mirror or a restore has not finished installing its rows; let it go on, or promote its copy"
         );
         anyhow::bail!("the rules for versions and expiry change all the time; try again once they don't")
     }

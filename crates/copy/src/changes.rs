@@ -27,6 +27,8 @@ pub(crate) struct Change {
     pub is_known: bool,
     /// The same, for the base of its delta.
     pub has_base: bool,
+    /// The target has this very row, of a large value. Only its pieces are in doubt.
+    pub is_present: bool,
 }
 
 impl Change {
@@ -38,6 +40,7 @@ impl Change {
             is_large,
             is_known: is_large,
             has_base: true,
+            is_present: false,
         }
     }
 
@@ -108,8 +111,10 @@ impl<'a, T: Transport> Changes<'a, T> {
                 let key = group.start.client_key();
                 let [source, target] =
                     [&mut self.histories, &mut self.at_target].map(|it| it.as_mut().expect("it has both"));
-                let kept =
-                    differences(source.installed(&key.history()).await?, &target.with_staged(&key.history()).await?);
+                let (theirs, own) =
+                    (source.installed(&key.history()).await?, target.with_staged(&key.history()).await?);
+                // A pass may have failed before it had checked what it had staged.
+                let kept = differences(theirs, &own, |own| own.position.is_staged_row());
                 group.changes.retain(|change| change.order.is_none());
                 group.changes.extend(kept);
             }
@@ -154,7 +159,8 @@ impl<'a, T: Transport> Changes<'a, T> {
         };
         let end = self.listing.page_end().await?.min(target.page_end().await?);
         let window = Span { start: std::mem::replace(&mut self.rest.start, end.clone()), end };
-        for change in differences(self.listing.installed(&window).await?, &target.with_staged(&window).await?) {
+        let (theirs, own) = (self.listing.installed(&window).await?, target.with_staged(&window).await?);
+        for change in differences(theirs, &own, |_| true) {
             self.group_at(&change.key.row(change.order)).changes.push(change);
         }
         Ok(())
@@ -169,20 +175,28 @@ impl<'a, T: Transport> Changes<'a, T> {
 }
 
 /// What would give the target the source's rows, in the order of their positions.
-fn differences(mut source: Rows, target: &Rows) -> Vec<Change> {
+fn differences(mut source: Rows, target: &Rows, may_lack_pieces: fn(&Entry) -> bool) -> Vec<Change> {
     let name = |entry: &Entry| Some((entry.position.installed().client_key(), entry.row.as_ref()?.version));
     let known = BTreeSet::from_iter(target.values().filter_map(name));
+    let mut present = BTreeSet::new();
     for (position, own) in target {
         let is_same = |(wanted, own): (&Row, &Row)| wanted.is_same_as(own) && (own.shares_date || !wanted.shares_date);
         match source.get(position) {
-            Some(wanted) if wanted.row.as_ref().zip(own.row.as_ref()).is_some_and(is_same) => source.remove(position),
+            Some(wanted) if wanted.row.as_ref().zip(own.row.as_ref()).is_some_and(is_same) => {
+                let is_in_doubt = own.is_large && may_lack_pieces(own) && present.insert(position);
+                if is_in_doubt { None } else { source.remove(position) }
+            }
             Some(_) => None,
             None => source.insert(position.clone(), Entry { row: None, is_large: false, ..own.clone() }),
         };
     }
     let is_known = |entry: &Entry| entry.is_large || name(entry).is_some_and(|name| known.contains(&name));
-    let mut changes =
-        Vec::from_iter(source.into_values().map(|it| Change { is_known: is_known(&it), ..Change::of(it) }));
+    let change = |(position, entry)| Change {
+        is_known: is_known(&entry),
+        is_present: present.contains(&position),
+        ..Change::of(entry)
+    };
+    let mut changes = Vec::from_iter(source.into_iter().map(change));
     let keys = BTreeSet::from_iter(known.into_iter().map(|(key, _)| key));
     for group in changes.chunk_by_mut(|one, next| one.key == next.key) {
         let oldest = group.iter_mut().rfind(|change| change.has_value());

@@ -36,6 +36,7 @@ pub struct ListedRow {
     pub key: Key,
     pub order: Option<Order>,
     pub row: Row,
+    pub is_large: bool,
 }
 
 fn mark(state: &SourceState) -> Option<String> {
@@ -64,13 +65,15 @@ impl<T: Transport> Site<T> {
                 let (stamps, is_locked) = (self.stamps(&self.span()).await?, self.settings().await?.copy_of.is_some());
                 self.check_settled(&stamps)?;
                 let gives = plan.seal.as_ref().and_then(|seal| seal.gives.as_ref());
-                let mark = gives.and_then(mark).filter(|_| plan.is_intact(notes, &stamps.ranges));
+                let has_pieces = !plan.may_lack_pieces(self.recoveries_of_pieces().await?);
+                let mark = gives.and_then(mark).filter(|_| has_pieces && plan.is_intact(notes, &stamps.ranges));
                 Ok(if is_locked { Standing::Standby { mark } } else { Standing::Other })
             }
             None if notes.earlier_source.is_some() => Ok(Standing::Mirrored),
-            plan => Ok(match plan.and_then(|plan| plan.base.as_ref()) {
-                Some(Base { source: SourceState::Backup(mark), target })
-                    if !has_changed(self, Some(target)).await? =>
+            plan => Ok(match plan.and_then(|plan| Some((plan, plan.base.as_ref()?))) {
+                Some((plan, Base { source: SourceState::Backup(mark), target }))
+                    if !has_changed(self, Some(target)).await?
+                        && !plan.may_lack_pieces(self.recoveries_of_pieces().await?) =>
                 {
                     Standing::Unchanged { mark: mark.clone() }
                 }
@@ -110,13 +113,14 @@ impl<T: Transport> Feed<T> {
             Some(old) if old.state == State::Promoted => new.base = old.base.clone(),
             Some(old) => {
                 (new.seal, new.target_seen, new.eras, new.base) =
-                    (old.seal.clone(), old.target_seen.clone(), old.eras, old.base.clone())
+                    (old.seal.clone(), old.target_seen.clone(), old.eras, old.base.clone());
+                new.installed = old.installed;
             }
             None => {}
         };
         let mut plan = begin(target, &notes, Origin::Backups, 0, carry_over).await?;
         prepare(target, source_name, &plan).await?;
-        let stamps = target.stamps(&target.span()).await?;
+        let (stamps, pieces) = (target.stamps(&target.span()).await?, target.recoveries_of_pieces().await?);
         let standing = target.standing_by(&Notes { plan: Some(plan.clone()), ..notes.clone() }).await?;
         let gives = match &standing {
             Standing::Standby { mark: Some(mark) } | Standing::Unchanged { mark } => {
@@ -126,6 +130,7 @@ impl<T: Transport> Feed<T> {
         };
         let follow = |plan: &mut Plan| {
             plan.seal = Some(Seal { round: plan.round, gives, unix_ms: None });
+            (plan.installed, plan.pieces_seen) = (plan.round, Some(pieces));
             (plan.state, plan.round, plan.base) = (State::Following, plan.round + 1, None);
             (plan.target_seen, plan.eras) = (Some(plan_point(&stamps)), notes.eras);
         };
@@ -157,12 +162,17 @@ impl<T: Transport> Feed<T> {
             let mut listing = Listing::of(site, &cut, [span.clone()]);
             let end = listing.page_end().await?.min(span.end.clone());
             let rows = listing.with_staged(&Span { start: span.start.clone(), end: end.clone() }).await?.into_values();
-            let rows = rows.filter_map(|Entry { position, row, .. }| {
-                Some(ListedRow { key: position.installed().client_key(), order: position.order(), row: row? })
+            let rows = rows.filter_map(|Entry { position, row, is_large, .. }| {
+                Some(ListedRow { key: position.installed().client_key(), order: position.order(), row: row?, is_large })
             });
             Ok((rows.collect(), (end < span.end).then_some(end)))
         };
         site.using_cut(&cut.cursor, list).await
+    }
+
+    /// Whether that row's value can be read. `recover` may have taken pieces from a large one, and left its row.
+    pub async fn is_whole(&self, row: &ListedRow) -> Result<bool> {
+        Ok(!row.is_large || self.writer.site.has_pieces(&row.key, row.order).await?)
     }
 
     /// For up to [`MAX_ROWS`](oncekv_api::copy::MAX_ROWS) and [`MAX_BYTES`](oncekv_api::copy::MAX_BYTES). Each key's rows must be in the
@@ -181,7 +191,14 @@ impl<T: Transport> Feed<T> {
         let (Writer { site, span, .. }, plan) = (&self.writer, self.plan.as_mut().expect("it has locked the prefix"));
         self.writer.settle().await?;
         let (notes, stamps) = (site.notes().await?, site.stamps(span).await?);
-        if !plan.note.is_intact(&notes, &stamps.ranges) {
+        // An earlier call may have noted its install, and failed to hear of that.
+        if let Some(now) = &notes.plan
+            && now.note == (Plan { installed: now.note.installed, ..plan.note.clone() })
+        {
+            *plan = now.clone();
+        }
+        if !plan.note.is_intact(&notes, &stamps.ranges) || plan.note.may_lack_pieces(site.recoveries_of_pieces().await?)
+        {
             return Err(site.passing("it has lost writes meanwhile, so run the command again"));
         }
         if let Some(settings) = settings {
@@ -202,7 +219,8 @@ impl<T: Transport> Feed<T> {
             result => result?,
         }
         self.round += 1;
-        self.writer.install(span, Installing::UpTo(self.round - 1)).await.map(drop)
+        self.writer.install(span, Installing::UpTo(self.round - 1)).await?;
+        site.note_installed(&plan.note).await
     }
 
     /// Installs the staged rows of each key in the span that has no row, and drops the others'. A repeat of that may be late, so

@@ -149,6 +149,7 @@ pub(crate) async fn begin<T: Transport>(
     let generation = notes.parts.keys().map(|name| name.0).fold(generation.max(later_than), u64::max) + 1;
     let mut plan = Plan::new(source, generation, notes.now_unix_ms.max(round + 1), notes.eras);
     plan.follows_earlier_mirror = notes.earlier_source == Some(source);
+    plan.pieces_seen = notes.plan().and_then(|plan| plan.pieces_seen);
     fill(&mut plan);
     let version = target.write_note(&Note::Plan(plan.clone().into()), notes.plan.as_ref().map(|it| it.version)).await?;
     Ok(Noted { note: plan, version, unix_ms: notes.now_unix_ms })

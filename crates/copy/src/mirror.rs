@@ -7,10 +7,14 @@ use crate::{
     overwrite::list_losses,
     process::Process,
     promote::promote_if,
+    rounds::check_pieces,
+    site::beside,
 };
 use async_lock::Semaphore;
 use oncekv_api::copy::{Note, Plan, State};
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{cell::Cell, convert::Infallible, rc::Rc, time::Duration};
+
+const CHECK_PIECES_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -161,7 +165,10 @@ impl<T: Transport> Mirror<T> {
             let run = async {
                 let source = self.join(Consent::default()).await?.there.cluster;
                 has_joined = true;
-                let progress = Process::new(&self.shared, source, until).run().await?;
+                if until == Until::CaughtUp {
+                    check_pieces(&self.shared.target).await?;
+                }
+                let progress = beside(Process::new(&self.shared, source, until).run(), self.watch_pieces()).await?;
                 let (theirs, own) = (self.shared.source.settings().await?, self.shared.target.settings().await?);
                 own.inherited.check_bucket_against(&theirs.inherited).map(|()| progress).map_err(Error::BucketDiffers)
             };
@@ -174,6 +181,15 @@ impl<T: Transport> Mirror<T> {
                 ending => return ending,
             }
             self.shared.sleep(self.shared.pace.round).await;
+        }
+    }
+
+    async fn watch_pieces(&self) -> Infallible {
+        loop {
+            self.shared.sleep(CHECK_PIECES_EVERY).await;
+            if let Err(error) = check_pieces(&self.shared.target).await {
+                self.shared.tell(Event::Trouble(error));
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use crate::{
     site::plan_point,
 };
 use oncekv_api::copy::{Base, Entry, SourceState, State};
-use oncekv_types::{CutView, Key, Point, Row, Span};
+use oncekv_types::{CutView, Key, Point, Row, Span, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Something that following the source would take from the target.
@@ -77,13 +77,17 @@ pub(crate) async fn list_losses<T: Transport>(
         };
         let (mut changes, then) = (Listing::since(target, &own, [span], since), base.as_ref().map(|(then, _)| then));
         while let Some(page) = changes.page().await? {
-            let tombstones = page.into_iter().filter(|entry| entry.row.is_none() && is_change(entry));
-            // Without a base, a version that the target lacks may just be new.
-            let spans = tombstones.filter_map(|Entry { position, .. }| match position.is_in_history() {
-                true => then.map(|_| position.client_key().kept_versions()),
-                false => Some(Span::only(&position)),
-            });
-            comparison.list_missing(spans.collect(), then, each).await?;
+            let changes = page.into_iter().filter(is_change);
+            let spans = match then {
+                // A put leaves no sign of a destroyed value before it.
+                Some(_) => rows_of(changes.map(|entry| entry.position.client_key())),
+                // A version that the target lacks may just be new.
+                None => {
+                    let deletes = changes.filter(|entry| entry.row.is_none() && !entry.position.is_in_history());
+                    deletes.map(|entry| Span::only(&entry.position)).collect()
+                }
+            };
+            comparison.list_missing(spans, then, each).await?;
         }
         Ok(())
     };
@@ -101,6 +105,45 @@ fn has_value(entry: &Entry) -> bool {
     entry.row.is_some() && entry.position.order().is_none_or(|order| !order.is_marker)
 }
 
+/// Where these keys' values and kept versions lie, in key order.
+fn rows_of(keys: impl Iterator<Item = Key>) -> Vec<Span> {
+    let mut spans =
+        Vec::from_iter(BTreeSet::from_iter(keys).iter().flat_map(|it| [Span::only(it), it.kept_versions()]));
+    spans.sort_by(|one, other| one.start.cmp(&other.start));
+    spans
+}
+
+fn by_key(entries: impl IntoIterator<Item = Entry>) -> BTreeMap<Key, Vec<Entry>> {
+    let mut keys = BTreeMap::<_, Vec<_>>::new();
+    for entry in entries.into_iter().filter(|entry| has_value(entry) && is_change(entry)) {
+        keys.entry(entry.position.client_key()).or_default().push(entry);
+    }
+    keys
+}
+
+/// What the target has removed of one key since the sites were equal. The source's range then had this stamp.
+fn removed<'a>(theirs: &'a [Entry], own: &[Entry], then: Stamp) -> Vec<(LossKind, &'a Entry)> {
+    let id = |entry: &Entry| entry.row.as_ref().map(|row| row.first_version);
+    let (ids, places) =
+        (BTreeSet::from_iter(own.iter().map(id)), BTreeSet::from_iter(own.iter().map(|it| &it.position)));
+    let is_current = |entry: &Entry| !entry.position.is_in_history();
+    let is_new = |own: &Entry| theirs.iter().all(|it| id(it) != id(own));
+    let is_overwritten = own.iter().any(|it| is_current(it) && it.row.iter().all(|row| !row.is_named) && is_new(it));
+    let is_displaced = |entry: &Entry| entry.stamps.0 <= then && !places.contains(&entry.position);
+    let kind = |entry: &Entry| match is_current(entry) {
+        true if is_displaced(entry) => Some(LossKind::Delete),
+        // Its new value is listed.
+        true if is_overwritten => None,
+        _ => (entry.stamps.1 <= then && !ids.contains(&id(entry))).then_some(LossKind::Destroyed),
+    };
+    let mut removed = Vec::from_iter(theirs.iter().filter_map(|entry| Some((kind(entry)?, entry))));
+    if removed.is_empty() {
+        // It has destroyed a marker, and so brought this back.
+        removed.extend(theirs.iter().filter(|it| is_displaced(it)).map(|entry| (LossKind::Destroyed, entry)));
+    }
+    removed
+}
+
 impl<T: Transport> Comparison<'_, T> {
     /// `None` if there are no spans. They are in key order.
     async fn cut_of_source(&self, spans: &[Span]) -> Result<Option<CutView>> {
@@ -111,9 +154,7 @@ impl<T: Transport> Comparison<'_, T> {
     /// Those of the target's rows whose values the source has under no row of their keys.
     async fn list_own(&self, mut page: Vec<Entry>, is_upgraded: bool, each: &mut dyn FnMut(Loss)) -> Result<()> {
         page.retain(has_value);
-        let keys = BTreeSet::from_iter(page.iter().map(|entry| entry.position.installed().client_key()));
-        let mut spans = Vec::from_iter(keys.iter().flat_map(|key| [Span::only(key), key.kept_versions()]));
-        spans.sort_by(|one, other| one.start.cmp(&other.start));
+        let spans = rows_of(page.iter().map(|entry| entry.position.installed().client_key()));
         let (Some(cut), mut theirs) = (self.cut_of_source(&spans).await?, BTreeMap::<_, Vec<_>>::new()) else {
             return Ok(());
         };
@@ -139,24 +180,20 @@ impl<T: Transport> Comparison<'_, T> {
         Ok(())
     }
 
-    /// The source's rows in these spans that the target lacks, unless the source has written them `since`.
+    /// The source's rows in these spans that the target has had, and lacks. It has had those from before the point, or with none, all.
     async fn list_missing(&self, spans: Vec<Span>, since: Option<&Point>, each: &mut dyn FnMut(Loss)) -> Result<()> {
         let Some(cut) = self.cut_of_source(&spans).await? else { return Ok(()) };
         let list = async {
-            let mut later = since.map(|point| Listing::since(self.source, &cut, spans.clone(), point));
             let mut all = Listing::of(self.source, &cut, spans);
             while let Some(page) = all.page().await? {
-                let rows = page.into_iter().filter(|entry| has_value(entry) && is_change(entry));
-                let mut rows = BTreeMap::from_iter(rows.map(|entry| (entry.position, entry.row)));
-                let Some(end) = rows.keys().last().map(Key::successor) else { continue };
-                let mut accounted = Listing::of(self.target, self.own, rows.keys().map(Span::only)).until(&end).await?;
-                if let Some(later) = &mut later {
-                    accounted.extend(later.until(&end).await?);
-                }
-                accounted.iter().for_each(|entry| _ = rows.remove(&entry.position));
-                for (position, row) in rows {
-                    let kind = if position.is_in_history() { LossKind::Destroyed } else { LossKind::Delete };
-                    each(Loss { key: position.client_key(), kind, row });
+                let theirs = by_key(page);
+                let own =
+                    by_key(Listing::of(self.target, self.own, rows_of(theirs.keys().cloned())).until(&Key::END).await?);
+                for (key, theirs) in &theirs {
+                    let then = since.map_or(Stamp(u64::MAX), |point| point.within(&Span::only(key))[0].1);
+                    for (kind, entry) in removed(theirs, own.get(key).map_or(&[], Vec::as_slice), then) {
+                        each(Loss { key: key.clone(), kind, row: entry.row.clone() });
+                    }
                 }
             }
             Ok(())

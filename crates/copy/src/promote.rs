@@ -116,7 +116,8 @@ async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<P
     if !is_intact {
         target.check_settled(&stamps)?;
     }
-    let gives = plan.note.seal.as_ref().and_then(|seal| seal.gives.clone()).filter(|_| is_intact);
+    let is_whole = is_intact && !plan.note.may_lack_pieces(target.recoveries_of_pieces().await?);
+    let gives = plan.note.seal.as_ref().and_then(|seal| seal.gives.clone()).filter(|_| is_whole);
     // A restore that was killed as it began has changed nothing.
     let earlier = plan.note.base.clone().filter(|_| plan.note.source == Origin::Backups);
     let base = gives.map(|source| Base { source, target: plan_point(&stamps) }).or(earlier);
@@ -130,6 +131,7 @@ async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<P
             state: State::Promoted,
             seal,
             base,
+            pieces_seen: plan.pieces_seen,
             ..Plan::new(plan.source, plan.generation, plan.round, plan.eras)
         };
     };
@@ -146,7 +148,8 @@ pub async fn install_now<T: Transport>(target: &Site<T>) -> Result<u64> {
             target.revise(&mut plan, seal_as_it_is).await?;
             let claim = Claim::Plan { generation: plan.note.generation, state: plan.note.state };
             let writer = Writer::new(target.clone(), target.span(), claim);
-            writer.install(&writer.span, Installing::UpTo(plan.note.round)).await
+            let keys = writer.install(&writer.span, Installing::UpTo(plan.note.round)).await?;
+            target.note_installed(&plan.note).await.map(|()| keys)
         };
         match install.await {
             Err(Error::Overtaken) => {}

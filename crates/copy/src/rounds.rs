@@ -6,12 +6,12 @@
 //! 4. It makes sure that the target has lost nothing. If all parts are whole, it copies the rules and buckets, and seals the round.
 
 use crate::{
-    Divergence, Error, Event, Result, Transport, layout,
+    Divergence, Error, Event, Result, Site, Transport, layout,
     mirror::Shared,
     site::{json, plan_point},
 };
-use futures_util::future::try_join3;
-use oncekv_api::copy::{CopySettings, Noted, Notes, Part, Plan, RoundCut, Seal, SourceState, State};
+use futures_util::{FutureExt, future::try_join3};
+use oncekv_api::copy::{CopySettings, Noted, Notes, Origin, Part, Plan, RoundCut, Seal, SourceState, State};
 use oncekv_types::{Cursor, CutView, hash_bytes};
 use std::time::Duration;
 
@@ -23,8 +23,8 @@ pub(crate) struct Rounds {
     open: Option<Round>,
     began_at: Option<Duration>,
     doublings: u32,
-    /// It was no copy itself at the end of the last round.
-    is_source_plain: bool,
+    /// The source's, as they were last read.
+    installed_seals: Option<Vec<u64>>,
 }
 
 struct Round {
@@ -121,21 +121,27 @@ impl Rounds {
         named.and(problem.map_or(Ok(()), Err))
     }
 
-    /// A source that is a mirror's target has half of a batch while it installs a round. So its cut must fall between two installs.
-    async fn cut<T: Transport>(&self, shared: &Shared<T>) -> Result<CutView> {
+    /// A source that is a copy has half of a batch while it installs a round. So its cut must fall between two installs.
+    async fn cut<T: Transport>(&mut self, shared: &Shared<T>) -> Result<CutView> {
         let (source, deadline) = (&shared.source, shared.now() + shared.pace.budget);
-        if self.is_source_plain {
-            return source.open_cut(&source.span()).await;
+        // Those of a copy are seldom still the same after a round.
+        if self.installed_seals.as_ref().is_none_or(|seals| seals.len() > 1) {
+            self.installed_seals = source.installed_seals().await?;
         }
-        while shared.now() < deadline {
-            let Some(sealed) = source.installed_seal().await? else {
-                shared.sleep(shared.pace.look).await;
-                continue;
+        loop {
+            let cut = match self.installed_seals {
+                Some(_) => Some(source.open_cut(&source.span()).await?),
+                None => shared.sleep(shared.pace.look).map(|()| None).await,
             };
-            let cut = source.open_cut(&source.span()).await?;
-            match source.installed_seal().await {
-                Ok(after) if after == Some(sealed) => return Ok(cut),
-                _ => source.close_cut(&cut.cursor).await,
+            let after = source.installed_seals().await;
+            match cut {
+                Some(cut) if after.as_ref() == Ok(&self.installed_seals) => return Ok(cut),
+                Some(cut) => source.close_cut(&cut.cursor).await,
+                None => {}
+            }
+            self.installed_seals = after?;
+            if shared.now() >= deadline {
+                break;
             }
         }
         Err(source.passing("it is a copy itself, and has not finished installing"))
@@ -153,14 +159,12 @@ impl Rounds {
         let Some(cut) = cut else { return Ok(()) };
         let (stamps, own, wanted) =
             try_join3(target.stamps(&target.span()), target.settings(), source.settings()).await?;
-        let is_cut_sound =
-            !std::mem::replace(&mut self.is_source_plain, wanted.copy_of.is_none()) || self.is_source_plain;
         let mut checked = plan.note.clone();
         let is_intact = check_target(&mut checked, notes, &stamps, &own);
         if !is_intact {
             target.check_settled(&stamps)?;
         }
-        if !is_intact || !is_whole || !is_cut_sound {
+        if !is_intact || !is_whole {
             return target.revise(&mut plan, |plan| *plan = checked).await;
         }
         if let Err(differs) = own.inherited.check_bucket_against(&wanted.inherited) {
@@ -216,8 +220,35 @@ fn check_target(plan: &mut Plan, notes: &Notes, stamps: &CutView, settings: &Cop
     } else if is_intact {
         return true;
     }
-    // New parts know nothing, and so compare the sites.
+    compare_anew(plan);
+    false
+}
+
+/// New parts know nothing, and so compare the sites.
+fn compare_anew(plan: &mut Plan) {
     plan.seal.iter_mut().for_each(|seal| (seal.gives, seal.unix_ms) = (None, None));
     (plan.generation, plan.cut, plan.installed_unix_ms) = (plan.generation + 1, None, None);
-    false
+}
+
+/// Has the sites compared if `recover` may have taken pieces of the target's large values. No round looks at those ranges, as
+/// they may be far more than the prefix has.
+pub(crate) async fn check_pieces<T: Transport>(target: &Site<T>) -> Result<()> {
+    let now = target.recoveries_of_pieces().await?;
+    let is_news = |Noted { note, .. }: &Noted<Plan>| {
+        let is_seen = now.greatest.0 == 0 || note.pieces_seen.is_some_and(|seen| seen.eras == now.eras);
+        note.state == State::Following && note.source != Origin::Backups && !is_seen
+    };
+    let allow_for_it = |plan: &mut Plan| {
+        if plan.may_lack_pieces(now) {
+            compare_anew(plan);
+        }
+        plan.pieces_seen = Some(now);
+    };
+    while let Some(mut plan) = target.notes().await?.plan.filter(is_news) {
+        match target.revise(&mut plan, allow_for_it).await {
+            Err(Error::Overtaken) => {}
+            result => return result,
+        }
+    }
+    Ok(())
 }

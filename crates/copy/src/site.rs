@@ -12,12 +12,12 @@ use minicbor::Decode;
 use oncekv_api::{
     ErrorBody,
     copy::{
-        Change, CopySettings, LargeValue, Lock, Note, Noted, Notes, Plan, Progress, Read, Records, record_bytes,
-        take_record,
+        Change, CopySettings, LargeValue, Lock, Note, Noted, Notes, Origin, Pieces, Plan, Progress, Read, Records,
+        Recoveries, State, record_bytes, take_record,
     },
     encode_pairs,
 };
-use oncekv_types::{Cursor, CutView, Key, Point, SnapshotId, Space, Span, Version, format};
+use oncekv_types::{Cursor, CutView, Key, Order, Point, SnapshotId, Space, Span, Version, format};
 use std::{convert::Infallible, pin::pin};
 
 /// Of a point in the plan. A larger one would have to give some ranges their neighbours' stamps.
@@ -59,11 +59,14 @@ impl<T: Transport> Site<T> {
         }
     }
 
-    /// `None` while a mirror installs rows here, and otherwise a number that rises before it next does.
-    pub async fn installed_seal(&self) -> Result<Option<u64>> {
-        let notes = self.notes().await?;
-        let is_busy = |plan: &Plan| plan.state == oncekv_api::copy::State::Promoting || !notes.is_installed();
-        Ok(notes.plan().map_or(Some(0), |plan| (!is_busy(plan)).then(|| plan.sealed())))
+    /// `None` while any copy that shares keys with the prefix installs rows. Otherwise it changes before one next does.
+    /// It has a number for the cluster, and one for each such copy.
+    pub async fn installed_seals(&self) -> Result<Option<Vec<u64>>> {
+        match self.fetch(self.request(Method::GET, "/v1/copy/seals", &[], Bytes::new())).await {
+            // No cluster with a node of release 0.6.0 has a copy.
+            Err(Error::Refused { code, .. }) if code == "no_such_path" => Ok(Some(vec![0])),
+            answer => self.take(&mut answer?),
+        }
     }
 
     pub(crate) fn request(&self, method: Method, path: &str, query: &[(&str, &str)], body: Bytes) -> Request {
@@ -193,6 +196,21 @@ impl<T: Transport> Site<T> {
         Ok((self.take(&mut first)?, stream::iter([Ok(first)]).chain(chunks).boxed()))
     }
 
+    /// For the large value that this place has once all that is staged has been installed.
+    pub(crate) async fn has_pieces(&self, key: &Key, order: Option<Order>) -> Result<bool> {
+        let mut checked = None;
+        loop {
+            match self.take(&mut self.read(key, &Read::Pieces { key: key.clone(), order, checked }).await?)? {
+                Pieces::WholeUpTo(version, offset) => checked = Some((version, offset)),
+                found => return Ok(found == Pieces::Whole),
+            }
+        }
+    }
+
+    pub(crate) async fn recoveries_of_pieces(&self) -> Result<Recoveries> {
+        self.take(&mut self.read(&self.span().start, &Read::Recoveries).await?)
+    }
+
     pub(crate) async fn notes(&self) -> Result<Notes> {
         let mut body = self.fetch(self.request(Method::GET, "/v1/copy/notes", &[], Bytes::new())).await?;
         Notes::decode(self.take(&mut body)?).map_err(|error| self.passing(error))
@@ -220,6 +238,22 @@ impl<T: Transport> Site<T> {
         change(&mut note);
         plan.version = self.write_note(&Note::Plan(note.clone().into()), Some(plan.version)).await?;
         plan.note = note;
+        Ok(())
+    }
+
+    /// All ranges have installed this plan's seal. Whoever has gone on from that plan has seen to it too.
+    pub(crate) async fn note_installed(&self, own: &Plan) -> Result<()> {
+        let is_due = |Noted { note, .. }: &Noted<Plan>| {
+            (note.source, note.generation, &note.seal) == (Origin::Backups, own.generation, &own.seal)
+                && note.state == State::Following
+                && note.installed < own.sealed()
+        };
+        while let Some(mut plan) = self.notes().await?.plan.filter(is_due) {
+            match self.revise(&mut plan, |plan| plan.installed = own.sealed()).await {
+                Err(Error::Overtaken) => {}
+                result => return result,
+            }
+        }
         Ok(())
     }
 

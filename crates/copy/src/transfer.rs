@@ -47,6 +47,11 @@ impl<T: Transport> Transfer<'_, T> {
     }
 
     async fn stage_run(&self, mut left: Vec<Change>) -> Result<()> {
+        for change in Vec::from_iter(left.extract_if(.., |change| change.is_present)) {
+            if !self.has_pieces(&change).await? {
+                left.push(change);
+            }
+        }
         for _ in 0..OFFERS {
             left.retain(|change| change.wanted_bytes().is_none() || !self.is_full.load(Relaxed));
             if left.is_empty() {
@@ -64,6 +69,10 @@ impl<T: Transport> Transfer<'_, T> {
             for ((change, row), outcome) in std::mem::take(&mut left).into_iter().zip(&rows).zip(outcomes) {
                 let outcome = match outcome {
                     Outcome::LacksValue if change.is_large => self.stage_large(&change).await?,
+                    // It shares those of another row, which `recover` may have taken.
+                    Outcome::Staged if change.is_large && !self.has_pieces(&change).await? => {
+                        self.stage_large(&change).await?
+                    }
                     other => other,
                 };
                 let sent_bytes = row.content.as_ref().map_or(0, |content| content.blob.size_bytes());
@@ -103,6 +112,10 @@ impl<T: Transport> Transfer<'_, T> {
             }
         }
         Ok(contents)
+    }
+
+    async fn has_pieces(&self, change: &Change) -> Result<bool> {
+        self.writer.site.as_bulk(self.is_bulk).has_pieces(&change.key, change.order).await
     }
 
     async fn stage_large(&self, change: &Change) -> Result<Outcome> {

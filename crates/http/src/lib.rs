@@ -278,6 +278,7 @@ impl Api {
             LockCopy => self.lock_copy(call, upload).await,
             SetCopySettings => self.set_copy_settings(call, upload).await,
             UnlockCopy => self.unlock_copy(call).await,
+            ListInstalledSeals => self.list_installed_seals(call).await,
             ListCopyNotes | WriteCopyNote | ReadForCopy | WriteToCopy | StageLarge
                 if let Err(too_early) = self.needs_format(Format::SEVENTH, "a copy") =>
             {

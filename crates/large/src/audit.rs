@@ -2,14 +2,14 @@
 //! ranges, and only some of those may have lost writes. It can also bring back a key that a record no longer lists, which this mends.
 
 use crate::{
-    PIECE_BYTES,
+    Large, Manifest, PIECE_BYTES,
     calls::Store,
     holders::LOOKUPS_AT_ONCE,
     layout::{self, Slice, Summary},
 };
 use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
 use oncekv_service::Service;
-use oncekv_types::{Error, Key, ScanEntry, Span, Version};
+use oncekv_types::{Error, Item, Key, Order, ScanEntry, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -33,7 +33,8 @@ pub struct AuditStep {
     pub rest: Option<Audit>,
 }
 
-enum Finding {
+/// What one value has of its pieces.
+pub enum Finding {
     Whole,
     Broken,
     WholeUpTo(Version, u64),
@@ -75,6 +76,24 @@ impl Audit {
     }
 }
 
+impl Large {
+    /// For the row that the key has in that place once all that is staged has been installed. It works for about a second.
+    pub async fn audit_row(
+        &self,
+        key: &Key,
+        order: Option<Order>,
+        checked: Option<(Version, u64)>,
+    ) -> Result<Finding, Error> {
+        let (padded, until) = (order.is_none().then(|| key.padded_staged_row()), Instant::now() + STEP);
+        for position in padded.into_iter().chain([key.staged_row(order), key.row(order)]) {
+            if let Some((item, manifest)) = self.store.manifest(&position).await? {
+                return self.store.find_pieces(&item, manifest, checked, until).await;
+            }
+        }
+        Ok(Finding::Broken)
+    }
+}
+
 impl Store {
     async fn audit(&self, key: &Key, checked: Option<(Version, u64)>, until: Instant) -> Result<Finding, Error> {
         let Some((item, manifest)) = self.manifest(key).await? else { return Ok(Finding::Whole) };
@@ -83,6 +102,23 @@ impl Store {
         if self.record(bundle).await?.is_some_and(|found| found.record.keys().all(|listed| *listed != holder)) {
             self.add_holders(bundle, &[(holder.clone(), holder)], &layout::new_keep_alive()).await?;
         }
+        match self.find_pieces(&item, manifest, checked, until).await? {
+            // The pieces of a value that has been replaced meanwhile may go.
+            Finding::Broken if self.head(key).await?.is_none_or(|now| now.version != item.version) => {
+                Ok(Finding::Whole)
+            }
+            finding => Ok(finding),
+        }
+    }
+
+    async fn find_pieces(
+        &self,
+        item: &Item,
+        manifest: Manifest,
+        checked: Option<(Version, u64)>,
+        until: Instant,
+    ) -> Result<Finding, Error> {
+        let Some(Summary { bundle, .. }) = Summary::of(item) else { return Ok(Finding::Whole) };
         let mut offset = checked.filter(|(version, _)| *version == item.version).map_or(0, |(_, offset)| offset);
         let mut is_whole = true;
         while is_whole && offset < manifest.size_bytes() {
@@ -97,8 +133,6 @@ impl Store {
                 return Ok(Finding::WholeUpTo(item.version, offset));
             }
         }
-        // The pieces of a value that has been replaced meanwhile may go.
-        let is_aborted = !is_whole && self.head(key).await?.is_some_and(|now| now.version == item.version);
-        Ok(if is_aborted { Finding::Broken } else { Finding::Whole })
+        Ok(if is_whole { Finding::Whole } else { Finding::Broken })
     }
 }

@@ -41,7 +41,7 @@ mod strays;
 mod write;
 
 pub use attempts::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN};
-pub use audit::{Audit, AuditStep};
+pub use audit::{Audit, AuditStep, Finding};
 pub use body::{Body, Digest, ReceiveError};
 pub use bundle::{CommitError, Preparation, Staged};
 pub use claims::{ClaimError, Claims, DIGEST_HEADERS, claimed};

@@ -29,8 +29,12 @@ pub struct PrefixRules {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub copy: Option<CopyLock>,
     /// Format 7, for the empty prefix. A new rule's serial is this much above the table's, and so above those of copied values.
+    /// It rises with each promotion.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub serial_offset: Option<NonZeroU64>,
+    /// Format 7. A promotion has set the `rule`, which the prefix inherited at its source. So a copy inherits it too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_inherited: bool,
 }
 
 /// Makes a prefix a copy of keys that are written elsewhere. No client may change it, and no rule is carried out there.
@@ -303,6 +307,11 @@ impl PrefixRules {
             && self.bucket.iter().flat_map(|bucket| &bucket.lifecycle).all(is_valid)
     }
 
+    /// As an admin does.
+    pub fn set_rule(&mut self, rule: Option<Rule>) {
+        (self.rule, self.is_inherited) = (rule, false);
+    }
+
     /// Without what has a meaning only in this cluster.
     pub fn exported(mut self) -> Self {
         self.bucket.iter_mut().for_each(|bucket| bucket.is_paused = false);
@@ -312,7 +321,7 @@ impl PrefixRules {
     /// For a cluster whose values have no serials from this one. Its expiry then goes by their dates.
     pub fn portable(mut self) -> Self {
         self.expire_mut().into_iter().for_each(|expire| expire.since_serial = None);
-        self.exported()
+        Self { is_inherited: false, ..self.exported() }
     }
 
     /// They keep what they did, and delete nothing in time.

@@ -136,6 +136,9 @@ pub struct VersionInfo {
     /// Format 7.
     #[n(8)]
     pub staged: Option<Staging>,
+    /// Format 7. See [`Item::first_stamp`].
+    #[n(9)]
+    pub first_stamp: Option<Stamp>,
 }
 
 impl Item {
@@ -146,6 +149,11 @@ impl Item {
     /// That of the write that made it. A value that is brought back gets another version, and keeps this.
     pub fn first_version(&self) -> Version {
         self.versioning().first_version.unwrap_or(self.version)
+    }
+
+    /// Its key has had this version since then, at this site. It gets another stamp whenever it is kept, or brought back.
+    pub fn first_stamp(&self) -> Stamp {
+        self.versioning().first_stamp.unwrap_or(self.stamp())
     }
 
     pub fn id(&self) -> VersionId {

@@ -5,7 +5,8 @@
 use bytes::{Buf, Bytes};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    Content, Cursor, Install, Key, MirrorRefusal, Row, Selection, SnapshotId, Span, Stage, Value, WantedValue, format,
+    Content, Cursor, Install, Key, MirrorRefusal, Order, Row, Selection, SnapshotId, Span, Stage, Stamp, Value,
+    Version, WantedValue, format,
 };
 
 /// In one read, or one request to stage them.
@@ -50,6 +51,32 @@ pub enum Read {
     /// A [`LargeValue`], for the row at this position.
     #[n(5)]
     Large(#[n(0)] SnapshotId, #[n(1)] Key),
+    /// [`Pieces`], for the row that this place has once all that is staged has been installed. It works for about a second.
+    #[n(6)]
+    Pieces {
+        #[n(0)]
+        key: Key,
+        #[n(1)]
+        order: Option<Order>,
+        #[n(2)]
+        checked: Option<(Version, u64)>,
+    },
+    /// [`Recoveries`](super::Recoveries).
+    #[n(7)]
+    Recoveries,
+}
+
+/// Whether a large value has all its pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode, CborLen)]
+#[cbor(flat)]
+pub enum Pieces {
+    #[n(0)]
+    Whole,
+    #[n(1)]
+    Broken,
+    /// That version has those before this offset.
+    #[n(2)]
+    WholeUpTo(#[n(0)] Version, #[n(1)] u64),
 }
 
 /// The first record of `POST /v1/copy/write`.
@@ -121,6 +148,9 @@ pub struct Entry {
     /// A mirror has stored it.
     #[n(3)]
     pub is_mirrored: bool,
+    /// Of its row's last change, and its [first](oncekv_types::Item::first_stamp).
+    #[n(4)]
+    pub stamps: (Stamp, Stamp),
 }
 
 /// The sizes of its parts follow it, in eight big-endian bytes each, and then the value.

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Cursor, Key, Point, RangeStamps, Space, Span, Version, format};
+use oncekv_types::{Cursor, Key, Point, RangeStamps, Space, Span, Stamp, Version, format};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -74,6 +74,23 @@ pub struct Plan {
     /// The prefix was a target of release 0.6.0's mirror, from this source, until this plan began.
     #[n(13)]
     pub follows_earlier_mirror: bool,
+    /// For a copy of backups, which has no parts: the round of the last seal that is known to be installed.
+    #[cbor(n(14), default, skip_if = "format::is_default")]
+    pub installed: u64,
+    /// Its large values have all their pieces, or are being checked, unless `recover` has been at those since.
+    #[n(15)]
+    pub pieces_seen: Option<Recoveries>,
+}
+
+/// What shows whether `recover` has been at the ranges that have the pieces of large values. They lie apart from any prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode, CborLen)]
+pub struct Recoveries {
+    /// See [`Point::eras`]. A merge of two eras changes it too.
+    #[n(0)]
+    pub eras: u64,
+    /// Their greatest era, and their greatest fence. No merge among them changes that.
+    #[n(1)]
+    pub greatest: (u64, Stamp),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -289,6 +306,13 @@ impl Progress {
     pub const UNKNOWN: Self = Self { lag_seconds: f64::INFINITY, parts: 0, parts_comparing: 0, diverged: None };
 }
 
+impl Recoveries {
+    pub fn of(ranges: &[RangeStamps]) -> Self {
+        let (era, fence) = (ranges.iter().map(|it| it.era).max(), ranges.iter().filter_map(|it| it.fence).max());
+        Self { eras: Point::exact(ranges).eras(), greatest: (era.unwrap_or(0), fence.unwrap_or_default()) }
+    }
+}
+
 impl State {
     pub fn has_ended(self) -> bool {
         matches!(self, Self::Promoting | Self::Promoted)
@@ -314,6 +338,8 @@ impl Plan {
             settings,
             base,
             follows_earlier_mirror: false,
+            installed: 0,
+            pieces_seen: None,
         }
     }
 
@@ -325,6 +351,11 @@ impl Plan {
     /// Whether the target, which now has these notes and ranges, has lost no write since it was last seen.
     pub fn is_intact(&self, notes: &Notes, ranges: &[RangeStamps]) -> bool {
         self.eras == notes.eras && self.target_seen.as_ref().is_some_and(|seen| seen.precedes(ranges))
+    }
+
+    /// Whether `recover` may have taken pieces from its large values, whose rows then look as sound as ever.
+    pub fn may_lack_pieces(&self, now: Recoveries) -> bool {
+        now.greatest.0 > 0 && self.pieces_seen.is_none_or(|seen| seen.eras != now.eras && seen.greatest != now.greatest)
     }
 
     pub fn sealed(&self) -> u64 {
@@ -382,6 +413,19 @@ impl Notes {
     pub fn is_installed(&self) -> bool {
         let sealed = self.plan().map_or(0, Plan::sealed);
         self.planned_parts().all(|part| part.is_some_and(|part| part.note.has_installed(sealed)))
+    }
+
+    /// `None` while readers may see only some of a seal. Otherwise it changes before they next may.
+    pub fn installed_seal(&self) -> Option<u64> {
+        let Some(plan) = self.plan() else { return Some(0) };
+        let is_installed = match plan.state {
+            State::Promoting => false,
+            State::Promoted => true,
+            _ if plan.source == Origin::Backups => plan.installed >= plan.sealed(),
+            State::Joining { .. } => plan.seal.is_none(),
+            State::Following | State::Diverged(_) => self.is_installed(),
+        };
+        is_installed.then(|| plan.sealed())
     }
 
     /// `None` unless the prefix has been a mirror's target.

@@ -21,7 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use oncekv_api::{RegistriesRestored, copy::MAX_ROWS};
 use oncekv_command::transfer::Totals;
-use oncekv_copy::{Error, Feed, Site, StagedRow, Standing};
+use oncekv_copy::{Error, Feed, ListedRow, Site, StagedRow, Standing};
 use oncekv_types::{Key, Row, Span};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Mutex};
@@ -182,8 +182,10 @@ fn stage_values(job: &Job, feed: &Feed<Http>, maker: &Maker, place: Place, unrea
             let [least, greatest] = rows::bounds_of(&batch).map(|key| Key::user(&key));
             let (span, keys) =
                 (Span { start: least?, end: greatest?.successor() }, batch.iter().map(|it| &*it.0.key).counts());
-            rows::each_row(feed, &span, |key, order, row| {
-                present.extend(keys.contains_key(&*key.name()).then_some(((key, order), row)));
+            rows::each_row(feed, &span, |own| {
+                if keys.contains_key(&*own.key.name()) && persist(|| feed.is_whole(&own))? {
+                    present.insert((own.key, own.order), own.row);
+                }
                 Ok(())
             })?;
         }
@@ -238,7 +240,7 @@ fn remove_within(job: &Job, feed: &Feed<Http>, place: Place) -> Result<(u64, u64
     } else {
         let span = job.chain.span(place);
         let mut walks = [Walk::new(job.chain.lines_from(place))?, job.chain.last().walk_versions(span)?];
-        rows::each_row(feed, &job.names.span(span), |key, order, row| {
+        rows::each_row(feed, &job.names.span(span), |ListedRow { key, order, row, .. }| {
             let original = job.names.original(&key.name());
             let name = order.map_or_else(|| original.clone(), |order| kept_name(&original, &order.to_string()));
             let walk = &mut walks[usize::from(order.is_some())];

@@ -14,7 +14,7 @@ use oncekv_api::{
     copy::{MAX_BYTES, MAX_ROWS},
 };
 use oncekv_command::transfer::Meter;
-use oncekv_copy::{Feed, Outcome, StagedRow};
+use oncekv_copy::{Feed, ListedRow, Outcome, StagedRow};
 use oncekv_types::{
     Content, Key, LATEST_UNIX_MS, MAX_VALUE_BYTES, Order, Row, Rules, Space, Span, Version, first_written_unix_ms,
 };
@@ -71,16 +71,12 @@ pub fn count(meter: &mut Meter, saved: &Saved, size: u64) {
 }
 
 /// The rows of the span's keys, as they will be once all that is staged has been installed. They are in a scan's order.
-pub fn each_row(
-    feed: &Feed<Http>,
-    span: &Span,
-    mut each: impl FnMut(Key, Option<Order>, Row) -> Result<()>,
-) -> Result<()> {
+pub fn each_row(feed: &Feed<Http>, span: &Span, mut each: impl FnMut(ListedRow) -> Result<()>) -> Result<()> {
     let mut rest = Some(span.with_histories());
     while let Some(left) = rest.filter(|rest| !rest.is_empty()) {
         let (rows, next) = persist(|| feed.rows(&left))?;
         // A bound with a zero byte lies between a key and its history.
-        rows.into_iter().filter(|row| span.contains(&row.key)).try_for_each(|it| each(it.key, it.order, it.row))?;
+        rows.into_iter().filter(|row| span.contains(&row.key)).try_for_each(&mut each)?;
         rest = next.map(|next| left.from(&next));
     }
     Ok(())

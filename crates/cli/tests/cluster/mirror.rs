@@ -134,6 +134,10 @@ pub fn fill_several_ranges(source: &Cluster, prefix: &str) {
     source.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(4));
 }
 
+fn maintain(cluster: &Cluster, request: Request) -> crate::http::Answer {
+    cluster.node(1).send("POST", "/v1/maintenance", &[], &serde_json::to_vec(&request).unwrap())
+}
+
 /// Its first node misses what happens `meanwhile`, and is then the only one left.
 pub fn lose_writes(cluster: &Cluster, meanwhile: impl FnOnce()) -> Served {
     cluster.run("verify").text();
@@ -145,15 +149,13 @@ pub fn lose_writes(cluster: &Cluster, meanwhile: impl FnOnce()) -> Served {
     }
     let survivor = Served::start(cluster, 1);
     // These are the steps of `recover`, without its minute of waiting for the others.
-    let maintain =
-        |request: Request| cluster.node(1).send("POST", "/v1/maintenance", &[], &serde_json::to_vec(&request).unwrap());
     let node = NodeId::of("n1");
     until("it answers", || !cluster.run("status --json").out.is_empty());
-    let replicas = serde_json::from_slice(&maintain(Request::Replicas { node }).body);
+    let replicas = serde_json::from_slice(&maintain(cluster, Request::Replicas { node }).body);
     let Ok(Response::Replicas(replicas)) = replicas else { panic!("{replicas:?}") };
     for range in replicas.into_iter().map(|replica| replica.range) {
         let force = || Request::ForceRange { node, range: range.clone(), survivors: Some(vec![node]) };
-        until("a range is forced", || maintain(force()).status == 200);
+        until("a range is forced", || maintain(cluster, force()).status == 200);
     }
     until("it serves", || cluster.run("ls").ok);
     survivor

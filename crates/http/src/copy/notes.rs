@@ -76,6 +76,19 @@ impl Api {
         Ok(body::text(RECORDS, share.into_iter().fold(bytes, |bytes, share| share.hold(bytes))))
     }
 
+    /// A copy installs a seal range by range. So a reader's cut is whole only if this is the same before and after, and not `None`.
+    /// The caller need not be allowed all keys of those copies.
+    pub(crate) async fn list_installed_seals(&self, mut call: Call) -> Result<Reply, Failure> {
+        let (copies, promotions) = self.access.copies_overlapping(&call.only_prefix()?).await?;
+        // One may begin and end between two calls.
+        let mut seals = vec![Some(promotions)];
+        for prefix in &copies {
+            let notes = Notes::decode(self.copy_notes(&call, prefix).await?).map_err(|_| Error::Unreadable)?;
+            seals.push(notes.installed_seal());
+        }
+        Ok(records(Records::of(&Option::<Vec<u64>>::from_iter(seals))))
+    }
+
     /// Of each copy that a mirror keeps here, and that the caller may read. One whose notes can't be read in time is infinitely far behind.
     pub(crate) async fn mirrored_copies(&self, call: &Call) -> Vec<(String, Progress)> {
         let progress = async |prefix: String| {

@@ -10,12 +10,12 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::body::Frame;
 use oncekv_access::Role;
-use oncekv_api::copy::{Entry, LargeValue, Read, Records, RowPage};
+use oncekv_api::copy::{Entry, LargeValue, Pieces, Read, Records, Recoveries, RowPage};
 use oncekv_gate::{Download, Upload, WRITE_BYTES};
-use oncekv_large::{Manifest, is_large, size_bytes};
+use oncekv_large::{Finding, Manifest, is_large, size_bytes};
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Content, CutRequest, CutView, Error, Key, Page, ScanEntry, Selection, SnapshotId, Span, WantedValue,
+    BUNDLES, Content, CutRequest, CutView, Error, Key, Page, ScanEntry, Selection, SnapshotId, Space, Span, WantedValue,
 };
 
 /// What a node puts into one page of rows.
@@ -69,6 +69,22 @@ impl Api {
             Read::List(snapshot, selections) => self.list_rows(call, snapshot, selections).await,
             Read::Values { snapshot, values, room_bytes } => self.read_values(call, snapshot, values, room_bytes).await,
             Read::Large(snapshot, position) => self.read_large(call, snapshot, position).await,
+            Read::Pieces { key, order, checked } => {
+                call.grant.require_key(Role::ReadOnly, &key)?;
+                if !key.could_be_stored() {
+                    return Err(bad_body("no row has this key"));
+                }
+                Ok(records(Records::of(&match self.large(call).audit_row(&key, order, checked).await? {
+                    Finding::Whole => Pieces::Whole,
+                    Finding::Broken => Pieces::Broken,
+                    Finding::WholeUpTo(version, offset) => Pieces::WholeUpTo(version, offset),
+                })))
+            }
+            Read::Recoveries => {
+                let view = cut(call, CutRequest::Open(Span::prefix(Key::new(Space::Internal, BUNDLES)))).await?;
+                let _or_it_expires = call.service.call(Request::CloseScan(view.cursor)).await;
+                Ok(records(Records::of(&Recoveries::of(&view.ranges))))
+            }
         }
     }
 
@@ -85,9 +101,10 @@ impl Api {
                 row: item.row(),
                 is_large: is_large(&item),
                 is_mirrored: item.mirrored().is_some(),
+                stamps: (item.stamp(), item.first_stamp()),
             },
             ScanEntry::Deleted(key) | ScanEntry::Folder(key) => {
-                Entry { position: key, row: None, is_large: false, is_mirrored: false }
+                Entry { position: key, row: None, is_large: false, is_mirrored: false, stamps: Default::default() }
             }
         };
         // A prefix that ends with a zero byte spans the history of a key that doesn't have it.

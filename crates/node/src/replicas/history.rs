@@ -187,6 +187,9 @@ pub struct Keeping {
     /// Format 6. That counts as destroyed, so that it goes at a mirror's other site too.
     #[cbor(n(6), default, skip_if = "std::ops::Not::not")]
     pub leaves_tombstone: bool,
+    /// Format 7. That of the old value.
+    #[n(7)]
+    pub first_stamp: Option<Stamp>,
     /// A mirror's null version takes that id from the old value, which gets one of its own. No batch does, so it is never stored.
     #[cbor(skip)]
     pub names_old: bool,
@@ -256,6 +259,7 @@ impl Replacement<'_> {
             unix_ms,
             leaves_tombstone: erases.is_some() && keep.is_of_format_6 && keep.restores.is_none(),
             erases,
+            first_stamp: None,
             names_old: false,
             marks_restored: expires_copy && is_old_namesake && old.is_some_and(Item::is_restored),
         };
@@ -275,6 +279,7 @@ pub fn kept_by(old: &Item, new: &Item) -> Option<Item> {
         unix_ms,
         erases: None,
         leaves_tombstone: false,
+        first_stamp: None,
         names_old: false,
         marks_restored: false,
     }
@@ -291,6 +296,7 @@ impl Keeping {
             shared_bytes: old.blobs().filter(is_shared).map(|blob| blob.fingerprint.size_bytes).sum(),
             replaced_unix_ms: Some(self.unix_ms),
             order: self.next.order,
+            first_stamp: self.first_stamp,
             ..old.versioning()
         };
         let stamped = Stamped { stamp, shares_date: old.shares_date(), ..old.stamped.unwrap_or_default() };
@@ -325,7 +331,7 @@ mod tests {
     #[test]
     fn a_keeping_keeps_its_bytes() {
         let mut golden = Golden::default();
-        for leaves_tombstone in [false, true] {
+        for (leaves_tombstone, first_stamp) in [(false, None), (true, None), (false, Some(Stamp(2)))] {
             golden.record(Keeping {
                 keeps_old: true,
                 keeps_all: true,
@@ -334,6 +340,7 @@ mod tests {
                 unix_ms: 1,
                 erases: Some(key()),
                 leaves_tombstone,
+                first_stamp,
                 names_old: false,
                 marks_restored: false,
             });

@@ -12,7 +12,7 @@ use oncekv_types::{
     Form, GivenDate, Installing, Item, Key, MAX_VERSIONS, MirrorRefusal, Order, Outcome, PIECES, Row, Staging, Stamp,
     Stamped, Step, Version, VersionInfo,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const STALE: Fate = Fate::Written(Outcome::NotMirrored(MirrorRefusal::Stale));
 
@@ -214,10 +214,16 @@ impl Applying<'_> {
 
     /// Each record is read afresh, since a change to one changes those that share its blobs.
     fn install_key(&mut self, key: &Key, KeyInstall { is_dropped, taken, restamped, .. }: KeyInstall) -> Result<()> {
+        // A version that is kept, or brought back, leaves one place for another.
+        let mut first_stamps = BTreeMap::new();
+        for (at, _) in taken.iter().filter(|_| !is_dropped) {
+            let old = self.env.store.view().item(&key.row(at.order()))?;
+            first_stamps.extend(old.map(|old| (old.item.first_version(), old.item.first_stamp())));
+        }
         for (at, item) in taken {
             let to = key.row(at.order());
             if !is_dropped && !is_removal(&item) {
-                self.install_row(&at, &to)?;
+                self.install_row(&at, &to, first_stamps.get(&item.first_version()).copied())?;
                 continue;
             }
             for gone in [Some(&at), (!is_dropped).then_some(&to)].into_iter().flatten() {
@@ -229,17 +235,21 @@ impl Applying<'_> {
             let old = self.env.store.view().item(&at)?;
             let stamped = Stamped { stamp, shares_date: item.shares_date(), ..item.stamped.unwrap_or_default() };
             let mut new = Item { stamped: Some(stamped), ..item.clone() };
-            new.versioning.iter_mut().for_each(|it| it.order = item.kept_order().map(|it| it.stamp).or(it.order));
+            if let Some(info) = &mut new.versioning {
+                info.order = item.kept_order().map(|order| order.stamp).or(info.order);
+                info.first_stamp = Some(item.first_stamp());
+            }
             self.store(&at, old.as_ref(), new, Some(self.as_of), Place::default());
         }
         Ok(())
     }
 
-    fn install_row(&mut self, at: &Key, to: &Key) -> Result<()> {
+    fn install_row(&mut self, at: &Key, to: &Key, first_stamp: Option<Stamp>) -> Result<()> {
         let view = self.env.store.view();
         let (staged, old) = (view.item(at)?.expect("it has been listed"), view.item(to)?);
         let stamps = &self.replicas.at(self.range).stamps;
-        let (mut item, info) = (staged.item.clone(), VersionInfo { staged: None, ..staged.item.versioning() });
+        let mut item = staged.item.clone();
+        let info = VersionInfo { staged: None, first_stamp, ..item.versioning() };
         let stamped = Stamped { stamp: stamps.last, ..item.stamped.expect("it has been staged") };
         if to.is_kept() {
             (item.stamped, item.versioning) = (Some(stamped), Some(info.into()));

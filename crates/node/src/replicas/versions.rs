@@ -25,11 +25,11 @@ impl Applying<'_> {
         let replica = self.replicas.at(self.range);
         let range = (&replica.group.range().span, replica.shape());
         let order = Some(replica.stamps.order()).filter(|order| *order != replica.stamps.last);
-        Replacement { key, old, keep, searched, marker, unix_ms, order }.plan(
-            self.env.store.view(),
-            range,
-            &mut replica.full_keys,
-        )
+        let first_stamp = old.filter(|_| replica.stamps.tracks_histories()).map(Item::first_stamp);
+        let replacement = Replacement { key, old, keep, searched, marker, unix_ms, order };
+        let mut keeping = replacement.plan(self.env.store.view(), range, &mut replica.full_keys)?;
+        keeping.iter_mut().for_each(|keeping| keeping.first_stamp = first_stamp);
+        Ok(keeping)
     }
 
     /// Gives the key its `next` item, or deletes it.
@@ -213,7 +213,9 @@ impl Applying<'_> {
     /// It keeps its id and its date. Its version is new, since a condition on the old one must not hold again.
     fn brought_back(&mut self, key: &Key, kept: &Item, version: Version) -> Result<Item> {
         let (VersionInfo { is_named, most_older, .. }, first_version) = (kept.versioning(), Some(kept.first_version()));
-        let versioning = Some(VersionInfo { is_named, most_older, first_version, ..VersionInfo::default() }.into());
+        let first_stamp = self.replicas.at(self.range).stamps.tracks_histories().then(|| kept.first_stamp());
+        let versioning = VersionInfo { is_named, most_older, first_version, first_stamp, ..VersionInfo::default() };
+        let versioning = Some(versioning.into());
         let mut item = Item { version, versioning, ..kept.clone() };
         let given = GivenDate { unix_ms: kept.modified_unix_ms, is_shared: kept.shares_date() };
         let before = self.take_tombstone(key)?;

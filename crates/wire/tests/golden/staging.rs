@@ -50,5 +50,6 @@ fn staged_rows() {
     golden.record(Item { tail: Some(tail.into()), versioning, ..item() });
     let row_horizons = Some(RowHorizons { history: Stamp(1), staged: Stamp(3), has_staged: true });
     golden.record(Stamps { row_horizons, greatest_order: Some(Stamp(2)), ..Stamps::default() });
+    golden.record(VersionInfo { first_stamp: Some(Stamp(4)), ..VersionInfo::default() });
     insta::assert_snapshot!(golden);
 }

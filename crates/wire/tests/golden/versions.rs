@@ -18,6 +18,7 @@ fn versions() {
         first_version: Some(UNIQUE),
         order: None,
         staged: None,
+        first_stamp: None,
     };
     let kept = Item { versioning: Some(info.into()), ..item() };
     let keep = Some(Keep { every_s: Some(600), is_suspended: true, restores: Some(UNIQUE), ..Keep::default() });

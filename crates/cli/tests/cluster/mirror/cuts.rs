@@ -1,7 +1,7 @@
 //! Whenever a mirror ends, a promotion gives a state that the source has had.
 
 use super::*;
-use crate::restored_histories::{at_each, refusal};
+use crate::restored_histories::{at_each, back_up, refusal};
 use oncekv_types::MAX_VALUE_BYTES;
 use serde_json::json;
 use std::{
@@ -168,6 +168,54 @@ fn neither_a_third_site_nor_a_backup_gets_a_cut_of_a_target_that_has_installed_h
     refuses.store(false, Relaxed);
     second.run("backup '' whole.tar").text();
     until("it has the batch", || values(&third, ["a", "z"]) == ["second"; 2]);
+}
+
+#[test]
+fn neither_a_backup_nor_a_mirror_gets_a_cut_of_a_standby_that_has_installed_half_of_a_restore() {
+    let ([source, third], (relay, mut standby)) = (sites(), Relay::with_cluster());
+    standby.stop();
+    standby.try_start("--nodes 1 --set range.max_size=1MiB").unwrap();
+    let save_all = |size: usize| {
+        let noise = || Vec::from_iter(rand::random_iter::<u8>().take(size));
+        (0..30).for_each(|number| _ = source.node(1).put(&format!("docs/{number}"), noise()));
+    };
+    fn sizes(node: Node) -> Vec<u64> {
+        let size = |line: &str| serde_json::from_str::<Value>(line).unwrap()["size"].as_u64();
+        Vec::from_iter(BTreeSet::from_iter(node.get("/v1/scan").text().lines().filter_map(size)))
+    }
+    let restore = |name: &str| standby.run(&format!("restore {} --standby --overwrite", back_up(&source, name)));
+    save_all(100_000);
+    restore("1.tar").text();
+    standby.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(3));
+    let mut command = standby.command(&format!("mirror docs/ --to {} --json", third.endpoint()));
+    let _running = Running(command.stdout(File::create(standby.path("mirror.log")).unwrap()).spawn().unwrap());
+    until("the third site has caught up", || sizes(third.node(1)) == [100_000]);
+
+    save_all(100_001);
+    let (node, state) = (standby.node(1), Mutex::new(0));
+    // The third note is the seal. The ranges then install it one at a time, until it is torn.
+    relay.set(move |line| {
+        let mut notes = state.lock().unwrap();
+        *notes += usize::from(line.contains("PUT /v1/copy/notes"));
+        if *notes < 3 || !line.contains("POST /v1/copy/write") {
+            return Verdict::Pass;
+        }
+        thread::sleep(Duration::from_millis(500));
+        if sizes(node).len() > 1 { refusal() } else { Verdict::Pass }
+    });
+    restore("2.tar").fails_with("by the test");
+    relay.set(|_| Verdict::Pass);
+    assert_eq!(sizes(standby.node(1)), [100_000, 100_001]);
+    thread::scope(|scope| {
+        for words in ["'' torn.tar", "docs/ narrow.tar", "docs/ parts/", "docs/ one-part/ --jobs 1"] {
+            let standby = &standby;
+            scope.spawn(move || standby.run(&format!("backup {words}")).fails_with("not finished installing"));
+        }
+    });
+    assert_eq!(sizes(third.node(1)), [100_000]);
+    restore("3.tar").text();
+    standby.run("backup '' whole.tar").text();
+    until("the third site has the second backup", || sizes(third.node(1)) == [100_001]);
 }
 
 #[test]

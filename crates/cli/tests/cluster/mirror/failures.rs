@@ -1,6 +1,9 @@
 //! Processes die and stall, answers are lost, and the target loses writes or fills up.
 
 use super::*;
+use oncekv_large::Audit;
+use oncekv_types::{BUNDLES, Key, Space, Span};
+use serde_json::json;
 use std::sync::mpsc;
 
 #[test]
@@ -147,6 +150,82 @@ fn what_recover_takes_from_the_target_is_copied_again() {
     });
     mirror(&source, &target, "--once").text();
     assert_eq!(values(&target, ["a", "b", "new"]), ["second", "-", "second"]);
+}
+
+/// Its first node misses what happens `meanwhile`, and goes on alone in the ranges that have nothing but large values' pieces.
+fn lose_pieces(cluster: &Cluster, meanwhile: impl FnOnce()) -> [Served; 3] {
+    cluster.run("verify").text();
+    cluster.kill(1);
+    meanwhile();
+    [2, 3].into_iter().for_each(|node| cluster.kill(node));
+    let (first, node) = (Served::start(cluster, 1), NodeId::of("n1"));
+    until("it answers", || !cluster.run("status --json").out.is_empty());
+    let replicas = serde_json::from_slice(&maintain(cluster, Request::Replicas { node }).body);
+    let Ok(Response::Replicas(replicas)) = replicas else { panic!("{replicas:?}") };
+    let pieces = Span::prefix(Key::new(Space::Internal, BUNDLES));
+    std::thread::scope(|scope| {
+        for range in replicas.into_iter().map(|replica| replica.range).filter(|range| pieces.covers(&range.span)) {
+            let force = move || Request::ForceRange { node, range: range.clone(), survivors: Some(vec![node]) };
+            scope.spawn(move || until("a range is forced", || maintain(cluster, force()).status == 200));
+        }
+    });
+    let all = [first, Served::start(cluster, 2), Served::start(cluster, 3)];
+    until("it serves", || cluster.run("ls").ok);
+    all
+}
+
+#[test]
+fn large_values_whose_pieces_recover_takes_from_a_target_or_a_standby_are_copied_again() {
+    let (source, target) = (Cluster::start("--nodes 1"), Cluster::start("--set range.max_size=1MiB"));
+    source.run("rule set --all --history").text();
+    let save = |folder: &str, count| {
+        // A restore keeps a value in pieces only if the sizes of its parts don't fit among its attributes.
+        let attributes = format!("a={}", "a".repeat(8020));
+        let headers = [("Oncekv-Restore", "parts=40"), ("Oncekv-Attributes", &attributes)];
+        for number in 0..count {
+            let sizes = [2500u64.to_be_bytes(); 40].concat();
+            let body = Vec::from_iter(sizes.into_iter().chain(rand::random_iter::<u8>().take(100_000)));
+            assert_eq!(
+                source.node(1).send("PUT", &kv(&format!("{folder}{}", number % 8)), &headers, &body).status,
+                200
+            );
+        }
+    };
+    let second = format!("http://127.0.0.1:{}", target.node(2).port);
+    let run = |words: String| source.run(&format!("{words} --json"));
+    let (mirror, restore) = (
+        |prefix: &str, option: &str| run(format!("mirror {prefix} --to {second} {option}")),
+        |options: &str| run(format!("restore standby.tar --standby --endpoint {second} {options}")),
+    );
+    save("filling/", 60);
+    mirror("filling/", "--once").text();
+    target.until_status("the pieces have several ranges", |status| status["ranges"].as_u64() > Some(7));
+    ["mirrored/", "promoted/", "standby/"].into_iter().for_each(|folder| save(folder, 16));
+    source.run("backup standby/ standby.tar").text();
+    let _nodes = lose_pieces(&target, || {
+        ["mirrored/", "promoted/"].into_iter().for_each(|prefix| _ = mirror(prefix, "--once").text());
+        restore("").text();
+    });
+    let is_whole = |prefix: &str| {
+        let audit = Audit::of(Span::prefix(Key::new(Space::User, prefix)));
+        let mut step = json!({ "rest": audit });
+        while step["rest"].is_object() && step["broken"].as_array().is_none_or(Vec::is_empty) {
+            let answer = target.node(2).send("POST", "/v1/maintenance/audit", &[], step["rest"].to_string().as_bytes());
+            step = if answer.status == 200 { answer.json() } else { step };
+        }
+        step["broken"] == json!([])
+    };
+    assert_eq!(["mirrored/", "promoted/", "standby/"].map(is_whole), [false; 3]);
+
+    // These become kept versions, which would share the broken values' pieces.
+    (0..4).for_each(|number| _ = source.node(1).put(&format!("mirrored/{number}"), "small"));
+    mirror("mirrored/", "--once").text();
+    restore("--overwrite --yes").text();
+    let says_whole = mirror("promoted/", "--promote").json()["is_whole"] == true;
+    assert_eq!((["mirrored/", "standby/"].map(is_whole), says_whole), ([true; 2], false));
+    assert_eq!(mirror("mirrored/", "--once").json()["sent_bytes"], 0);
+    mirror("promoted/", "--once --resume --overwrite").text();
+    assert_eq!(everything(&source), everything(&target));
 }
 
 #[test]

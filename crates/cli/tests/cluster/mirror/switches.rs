@@ -167,34 +167,57 @@ fn the_old_site_follows_at_once_if_both_have_only_expired_a_key_and_not_if_it_al
     assert_eq!(losses(&east, &west, ""), ["destroy a"]);
 }
 
-/// An open bug: see `journal/bugs/destroyed-version-returns-at-a-failback.md`.
 #[test]
-#[should_panic(expected = "the version has returned unasked")]
-fn the_old_site_keeps_a_version_destroyed_that_the_new_one_has_replaced() {
+fn the_old_site_keeps_a_version_destroyed_that_the_new_one_has_replaced_or_brought_back() {
     let [east, west] = sites();
     east.run("rule set --all --history").text();
-    save_each(&east, &west, "a", &["1"]);
+    save_each(&east, &west, "back", &["0"]);
+    save_each(&east, &west, "back replaced saved untouched", &["1"]);
     mirror(&east, &west, "--promote").text();
-    destroy(&east, "a", 0);
-    put(&west, "a", "2");
-    mirror(&west, &east, "--once");
-    assert!(!history(&east.node(1), "").contains(&"a=1".into()), "the version has returned unasked");
+    [("back", 1), ("replaced", 0), ("saved", 0)].iter().for_each(|(key, place)| destroy(&east, key, *place));
+    put(&east, "saved", "own");
+    destroy(&west, "back", 0);
+    ["2", "3"].iter().for_each(|text| put(&west, "new replaced saved untouched", text));
+    let before = history(&east.node(1), "");
+    mirror(&west, &east, "--once").fails_with("has changed since");
+    assert_eq!(history(&east.node(1), ""), before, "a version has returned unasked");
+    for _also_once_it_has_no_tombstone in 0..2 {
+        assert_eq!(losses(&west, &east, ""), ["value saved", "destroy back", "destroy replaced", "destroy saved"]);
+        east.run("purge").text();
+    }
+    ["back", "replaced", "saved"].iter().zip([0, 2, 2]).for_each(|(key, place)| destroy(&west, key, place));
+    assert_eq!(losses(&west, &east, ""), ["value saved"]);
 }
 
-/// An open bug: see `journal/bugs/inherited-rule-becomes-a-prefix-s-own.md`.
 #[test]
-#[should_panic(expected = "the prefix has a rule of its own")]
-fn a_switch_there_and_back_leaves_an_inherited_rule_inherited() {
+fn a_drill_at_a_third_site_keeps_a_version_destroyed_that_has_been_replaced_since() {
+    let [first, second, third] = sites();
+    first.run("rule set --all --history").text();
+    save_each(&first, &second, "a", &["1"]);
+    mirror_each(&second, &third, &["--once", "--promote"]);
+    destroy(&third, "a", 0);
+    save_each(&first, &second, "a", &["2"]);
+    assert_eq!(losses(&second, &third, "--resume"), ["destroy a"]);
+}
+
+#[test]
+fn a_switch_there_and_back_leaves_an_inherited_rule_inherited_unless_it_was_set_meanwhile() {
     let [east, west] = sites();
     east.run("rule set --all --history").text();
     put(&east, "docs/a", "1");
-    let before = rules(&east);
-    for (from, to) in [(&east, &west), (&west, &east)] {
+    let (before, switch) = (rules(&east), |from: &Cluster, to: &Cluster| {
         for option in ["--once", "--switch"] {
             from.run(&format!("mirror docs/ --to {} {option}", to.endpoint())).text();
         }
-    }
+    });
+    switch(&east, &west);
+    assert_eq!(rules(&west), serde_json::json!({ "docs/": before[""] }));
+    switch(&west, &east);
     assert_eq!(rules(&east), before, "the prefix has a rule of its own");
+    switch(&east, &west);
+    west.run("rule set docs/ --history").text();
+    switch(&west, &east);
+    assert_eq!(rules(&east)["docs/"], before[""]);
 }
 
 #[test]

@@ -41,17 +41,38 @@ fn a_cut_of_all_keys_shows_a_reader_of_one_prefix_nothing_beyond_that() {
         Read::Close(cut.cursor.clone()),
         list("zoe/"),
         values(&cut, other.clone(), false),
+        Read::Pieces { key: other.clone(), order: None, checked: None },
         Read::Large(snapshot, other),
     ];
     refused.iter().for_each(|request| assert_eq!(read(&node, &reader, request).0, 403, "{request:?}"));
     assert_eq!(read(&node, &reader, &list("ada/")).0, 200);
-    assert_eq!(node.send(&reader, "GET /v1/copy/notes?prefix=zoe/", &[], "").status, 403);
+    for path in ["notes", "seals"] {
+        assert_eq!(node.send(&reader, &format!("GET /v1/copy/{path}?prefix=zoe/"), &[], "").status, 403);
+    }
 
     // The history of `a` lies among the keys that begin with it and a zero byte.
     let created = node.send(&node.admin, "POST /v1/keys", &[], r#"{"role":"read-only","prefix":"a\u0000"}"#).json();
     let page: RowPage =
         take_record(&mut read(&node, created["token"].as_str().unwrap(), &list("a\0")).1, usize::MAX).unwrap();
     assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| entry.position.name())), ["a\0b"]);
+}
+
+#[test]
+fn a_backup_with_a_key_for_one_folder_of_a_copy_waits_for_that_copy_s_install() {
+    let node = Guarded::start();
+    node.cluster.write("ada.key", node.key("read-only", "ada/"));
+    assert_eq!(node.send(&node.admin, "PUT /v1/copy?prefix=", &[], r#"{"source":"east"}"#).status, 204);
+    let seal = Some(Seal { round: 2, gives: None, unix_ms: None });
+    let (starts, state) = (vec![span("").start], State::Following);
+    let plan = Note::Plan(Plan { state, seal, starts, ..Plan::new(Origin::Cluster([1; 16]), 1, 2, 0) }.into());
+    let part = Note::Part(Part { generation: 1, staged: 2, installed: 2, ..Part::default() }.into());
+    let back_up_after = |note: &Note| {
+        let line = format!("PUT /v1/copy/notes?prefix=&name={}", note.name());
+        assert_eq!(node.send(&node.admin, &line, &[], oncekv_types::format::encode(note)).status, 200);
+        node.cluster.run("backup ada/ ada.tar --token-file ada.key")
+    };
+    back_up_after(&plan).fails_with("not finished installing");
+    back_up_after(&part).text();
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub const BUGS: [Bug; 74] = [
     },
     Bug {
         name: "copy-seals-a-round-with-a-part-behind",
-        edit: ("crates/copy/src/rounds.rs", "if !is_intact || !is_whole ||", "if !is_intact ||"),
+        edit: ("crates/copy/src/rounds.rs", "if !is_intact || !is_whole {", "if !is_intact {"),
     },
     Bug {
         name: "copy-takes-batches",

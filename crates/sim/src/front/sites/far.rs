@@ -69,6 +69,12 @@ impl Cluster {
         let lagging = self.any_node();
         self.isolate(lagging, Cut::Drop);
         Box::new(move |far| {
+            // It catches up in some ranges, and so may have a large value's row without its pieces.
+            if far.dice.chance(70) {
+                far.end_faults();
+                let time = far.dice.spread(ms(20)..secs(2));
+                far.sleep(time);
+            }
             far.lose_others_and_recover(lagging);
             far.work_as_far_site();
         })

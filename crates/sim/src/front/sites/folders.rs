@@ -112,6 +112,18 @@ impl Folder {
     pub async fn write(&mut self, client: &Client) {
         let from = client.now();
         self.draw_write(client).await;
+        self.note_state(client, from).await;
+    }
+
+    pub async fn put_large_value(&mut self, client: &Client) {
+        let (from, size_bytes) = (client.now(), client.dice().pick(&[600, 20_000]));
+        let (head, body) = put_in_parts(&self.any_key(client), &client.fresh_body(size_bytes), 3);
+        once(client, head, body).await;
+        self.note_state(client, from).await;
+    }
+
+    /// After a write that was sent `from` then.
+    async fn note_state(&mut self, client: &Client, from: Duration) {
         self.states.last_mut().expect("it has been listed").until = client.now();
         self.states.push(State { rows: self.list(client).await, from, until: Duration::MAX });
     }

@@ -1,13 +1,17 @@
 //! A site loses writes that it had confirmed, or a target installs what no seal covers. The mirror's processes run on meanwhile.
 
 use super::{
-    folders::{Rows, last_common_moment},
+    super::client::{Client, Exchange},
+    folders::{Rows, last_common_moment, prefix},
     operator::{Operator, list_all, overwrite, run_processes, values},
     pair::Pair,
 };
 use crate::{Cluster, ms, secs};
 use futures_util::future::{join, join_all};
+use http::Request;
 use oncekv_copy::{Divergence, Error, Overwrite, Unsealed, install_now, promote};
+use oncekv_large::{Audit, AuditStep};
+use oncekv_types::{Key, Space, Span};
 use std::cell::Cell;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,6 +33,15 @@ impl Mishap {
     }
 }
 
+/// It may miss one.
+async fn has_broken_value(site: &Client) -> bool {
+    let audit =
+        serde_json::to_vec(&Audit::of(Span::prefix(Key::new(Space::User, &prefix())))).expect("it is plain data");
+    let answer = site.send(Exchange::http(Request::post("/v1/maintenance/audit"), audit.into())).await;
+    let step = answer.body.and_then(|body| serde_json::from_slice::<AuditStep>(&body).ok());
+    step.is_some_and(|step| !step.broken.is_empty())
+}
+
 impl Operator {
     /// Afterwards the target follows its source again.
     pub(super) async fn meet(&mut self, mishap: Mishap) {
@@ -43,7 +56,10 @@ impl Operator {
             join_all(folders.iter_mut().map(async |folder| {
                 let writes = client.dice().within(0..8);
                 for _ in 0..writes {
-                    folder.write(client).await;
+                    match mishap == Mishap::Recovery && folder.has_large_values && client.chance(50) {
+                        true => folder.put_large_value(client).await,
+                        false => folder.write(client).await,
+                    }
                     client.think(ms(2)..secs(1)).await;
                 }
             }))
@@ -54,6 +70,9 @@ impl Operator {
             let had = list_all(folders, &pair.target).await;
             tracing::info!("sites: {mishap:?}");
             client.run_far_site(strike).await;
+            if mishap == Mishap::Recovery && has_broken_value(&pair.target).await {
+                client.hit("sites: the target has lost pieces");
+            }
             if mishap == Mishap::InstallNow {
                 let installed = pair.command("mirror --install-now", async |_| install_now(&pair.target_site()).await);
                 installed.await.unwrap_or_else(|error| panic!("no progress: --install-now got: {error}"));

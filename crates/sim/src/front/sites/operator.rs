@@ -46,7 +46,7 @@ pub(super) async fn operate(client: Client) {
     let mut folders = join_all((0..count).map(|number| Folder::create(&pair.source, number, client.chance(35)))).await;
     let mut mishap =
         client.dice().pick(&[None, Some(Mishap::InstallNow), Some(Mishap::Rollback), Some(Mishap::Recovery)]);
-    // A recovery may leave one without its pieces, and then no scan gets through.
+    // A source that has lost one's pieces lets no scan through. So they wait until it is known which site is recovered.
     folders.iter_mut().for_each(|folder| folder.has_large_values = mishap != Some(Mishap::Recovery));
     if has_expiries {
         set_rule(&pair.source, &expiring(), r#"{"history":{"for":"2s"},"expire":"3s"}"#.into()).await;
@@ -54,7 +54,10 @@ pub(super) async fn operate(client: Client) {
     let mut operator = Operator { pair, folders, has_expiries };
     loop {
         if let Some(mishap) = mishap.take_if(|_| client.chance(70)) {
+            let is_at_target = operator.pair.target.is_at_far_site();
+            operator.folders.iter_mut().for_each(|folder| folder.has_large_values |= is_at_target);
             operator.meet(mishap).await;
+            operator.folders.iter_mut().for_each(|folder| folder.has_large_values = true);
         }
         operator.mirror_until(if client.chance(65) { Ending::Promotion } else { Ending::Switch }).await;
         if client.is_calm() {

@@ -2,12 +2,12 @@
 
 use super::{
     super::{PREFIX, client::Client, rules::destroy_all},
-    folders::list,
+    folders::{Rows, list},
     link::Link,
     pair::{before, repeat},
 };
 use crate::{ms, secs};
-use futures_util::future::{join, join_all};
+use futures_util::future::{join_all, join3};
 use oncekv_copy::{Error, Feed, Outcome, Result, Site, StagedRow, Standing, Unsealed, promote};
 use oncekv_types::{BootId, Content, Key, Order, Row, Space, Span, Stamp, Value, Version};
 use std::{
@@ -145,7 +145,24 @@ impl Standby {
                 before(client.think(ms(100)..secs(5)), promote(&self.site(), Unsealed::Drop)).await;
             }
         };
-        join(restores, promotion).await;
+        let read = async {
+            for _ in 0..6 {
+                client.think(ms(1)..secs(2)).await;
+                self.read_as_a_backup_does().await;
+            }
+        };
+        join3(restores, promotion, read).await;
+    }
+
+    async fn read_as_a_backup_does(&self) {
+        let site = self.site();
+        let Ok(before @ Some(_)) = site.installed_seals().await else { return };
+        let found = list(&self.client, &folder()).await;
+        if site.installed_seals().await == Ok(before) {
+            let is_whole = (0..self.backups.len()).map(Some).chain([None]).any(|number| self.is(&found, number));
+            assert!(is_whole, "torn copy: between two installs, a standby had {found:?}");
+            self.client.hit("sites: a standby read between installs");
+        }
     }
 
     async fn restore_alone(&self) {
@@ -175,6 +192,10 @@ impl Standby {
     async fn has(&self, number: Option<usize>) -> bool {
         let found = list(&self.client, &folder()).await;
         tracing::info!("the standby has {found:?}, and may have {:?}", number.map(|number| &self.backups[number]));
+        self.is(&found, number)
+    }
+
+    fn is(&self, found: &Rows, number: Option<usize>) -> bool {
         let found = found.iter().flat_map(|(name, rows)| {
             rows.iter().map(move |row| (name, row["version"].as_str().map(String::from), row["checksum"].as_u64()))
         });
