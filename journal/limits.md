@@ -105,7 +105,24 @@ condition instead, as `recover` does: for a disk that has moved, the missing nod
 The disks and clocks are the same in both. A refusal is safe in both, but then no date other than an object's own could ever pass for an object from before a restart, and `If-Unmodified-Since` with the present would always fail.
 The second history needs old copies of all disks or `recover`, which are beyond the fault model.
 
-The same goes for a date that a client gave the undone value, if it is that of the value before. One that lay ahead is [an open bug](bugs/date-passes-after-recover.md).
+The same goes for a date that a client gave the undone value, if it is that of the value before. A client [can give none that lies ahead](bugs/date-passes-after-recover.md). But one that fast clocks have left, or that a client
+gave before format 7, stays with its value, also in a mirror or an exact restore. If a rollback undoes that copy of it, the second history is the same. To give the copy another date would break the promise that it has its source's.
+
+## A rule that a leap has dated, where only dates are known
+
+All clocks are a day fast on Monday, and are set right. A put in that time is dated Tuesday at 13:00. A rule of expiry is set next, and so is [dated just after that](bugs/rule-dated-ahead-after-a-leap.md).
+An archive has another value, dated Tuesday at noon.
+
+| History | The right answer |
+|---|---|
+| It was put in the leap too, before the rule | It stays |
+| It was put on Tuesday at noon, under the rule | It expires |
+
+The source tells them apart by the value's serial. An archive from before format 7 has none, and its rule has only that one date, so nothing in it says which history was true. A restore can't ask the source, which may be gone.
+To expire the value loses data in the first history. To refuse the restore loses all of it in both. So the value stays, which costs only space and time. The history needs most clocks to be wrong, which is beyond the fault model.
+
+The same goes for any archive, if the rule didn't cover the value at its source: it was set after the backup, on another prefix, or in another cluster. The source then had no verdict to save.
+What is put after the restore expires in all these cases.
 
 ## A delete beside a full node and a dead one
 

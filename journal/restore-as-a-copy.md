@@ -35,4 +35,3 @@ Changes alone no longer replace "what a restore stored" there, since that was th
 
 - A killed restore among other keys leaves staged rows until the next restore into that prefix. They are at most one batch for each job, unless it is a chain with kept versions.
 - A killed restore into an empty prefix begins again, as the next feed drops what was staged. Restoring by prefixes bounds that.
-- The rule that a leap has dated ahead still never expires a value from an old archive, or one that is restored under the cluster's own rules.

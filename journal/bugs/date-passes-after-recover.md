@@ -38,12 +38,23 @@ The leader's read before a write stays too: without it, no write with a date cou
 
 [One limit](../limits.md#fast-clocks-that-are-set-back-beside-a-rollback) is left.
 
-**Still open.** No span has an undone date that a client gave, and that lay ahead. So it passes for the value before.
+**A date that a client gave, and that lay ahead,** is in no span. So it passed for the value before, and so did the dates that later values inherited from it.
 
 We tried to show 3 s before the present in place of such a `Last-Modified`, and undid that. A key's `Past` leaves out a date that is far ahead, so it didn't cover the date shown.
 That then passed for the key's next value, with no fault at all: one that was restored with that date, or a put that took 3 s to commit. To doubt every value that follows a date which is far ahead would
 deny the key its own dates until that day.
 
-**Tests.** The stories in `dates/undone.rs`, of which two are expected to fail, and `the_last_modified_of_a_value_that_is_dated_ahead_passes_for_no_value_that_is_restored_over_it`.
+A rollback leaves no trace of the put, so such a date must never be given out. From format 7 on, the leader replaces it with the entry's time as it proposes the put. The date is then stored, so the key's `Past`
+and the spans cover it like any other, and listings agree with gets. No replica needs the rule.
+
+| Option | Why not |
+|---|---|
+| Refuse the put | A file from a machine with a fast clock could not be stored, nor could an archive with one be restored |
+| Let no date pass that lies ahead | It passes once it has come. And S3's clients expect `If-Unmodified-Since` with a far date to pass |
+| Store both dates, and show the earlier | Every listing, backup and rule would have to choose. Nobody needs a time of modification that has yet to come |
+
+A program that gave such dates no longer gets them back. A mirror and an exact restore still keep a date that is stored already, as they must: see [the limit](../limits.md#fast-clocks-that-are-set-back-beside-a-rollback).
+
+**Tests.** The stories in `dates/undone.rs`, of which that limit's is expected to fail; `a_given_date_that_lies_ahead_counts_as_the_present`; and `the_last_modified_of_a_value_that_is_dated_ahead_passes_for_no_value_that_is_restored_over_it`.
 
 **Cost.** One more look-up of the key's replica for each get, and one read for each write with a date. After a restart of all nodes, a date between an object's own and that restart gets a needless 200 or 412.

@@ -93,6 +93,11 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         Ok(self.copy.current().await?.records.get(name).cloned())
     }
 
+    /// The whole copy, with a lease if one can be had.
+    pub(crate) async fn leased_or_cached(&self) -> Option<Arc<Table<T>>> {
+        self.copy.current().await.ok().or_else(|| self.copy.latest())
+    }
+
     /// From the copy, however old that is.
     pub fn cached(&self, name: &str) -> Option<T> {
         self.copy.latest()?.records.get(name).cloned()

@@ -1,16 +1,21 @@
 //! The cluster's rules for versions and expiry: reading and changing them, for both APIs. Leaders carry them out.
 
-use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges, locks, peers::Round};
+use crate::{
+    Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges, copy::Table, locks, peers::Round,
+};
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    BucketRules, Change, Condition, Error, Expire, History, Key, MAX_KEY_BYTES, NameHash, Outcome, PageSize,
-    PrefixRules, RULES, ReceiptOptions, Rule, Rules, Scan, ScanEntry, Space, Span, Write,
+    BucketRules, Change, Condition, Error, Expire, Format, History, Item, Key, MAX_KEY_BYTES, NameHash, Outcome,
+    PageSize, PrefixRules, RULES, ReceiptOptions, Rule, Rules, Scan, ScanEntry, Space, Span, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
 use std::{
     collections::BTreeSet,
     num::NonZeroU64,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::time::timeout;
@@ -53,6 +58,25 @@ pub(crate) fn table_bytes(table: &Records<PrefixRules>) -> usize {
     serde_json::to_vec(table).expect("records have text keys").len()
 }
 
+/// The rules of expiry, for a scan whose values may be restored.
+pub struct Expiries(Option<Arc<Table<PrefixRules>>>);
+
+impl Expiries {
+    /// The date of the key's nearest one, [if that holds for the item and is later](Expire::since_after).
+    pub fn since_after(&self, key: &str, item: &Item) -> Option<NonZeroU64> {
+        let table = &self.0.as_ref()?.records;
+        let nearest = (0..=key.len()).rev().filter_map(|end| table.get(key.get(..end)?)).find_map(|rules| {
+            let own = rules.rule.and_then(|rule| rule.expire);
+            // The shorter prefixes of a copy are its source's.
+            match &rules.copy {
+                Some(lock) => Some(own.or_else(|| lock.inherited.as_ref()?.rule?.expire)),
+                None => own.map(Some),
+            }
+        });
+        nearest??.since_after(item)
+    }
+}
+
 impl Access {
     /// `None` if there are none.
     pub async fn export_rules(&self) -> Result<Option<Box<RawValue>>, Error> {
@@ -89,17 +113,25 @@ impl Access {
             }
             now_unix_ms = now_unix_ms.max(latest_unix_ms + 1);
         }
-        // No rule has had such a serial, unless its own call was under way too.
-        let serial = self.rules.serial_in_this_era().await?.max(1) + 1;
+        let serial = self.next_serial().await?;
         self.change_rules(&*caller.guard(&self.service), prefix, |table| {
             let serial = NonZeroU64::new(serial + locks::serial_offset(table));
             let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
-            let (since_unix_ms, since_serial) =
-                before.map_or((now_unix_ms, serial), |it| (it.since_unix_ms, it.since_serial));
-            let expire = expire_after_s.map(|after_s| Expire { after_s, since_unix_ms, since_serial });
+            let since = before.unwrap_or(Expire { since_serial: serial, ..Expire::new(0, now_unix_ms) });
+            let expire = expire_after_s.map(|after_s| Expire { after_s, ..since });
             table.entry(prefix.into()).or_default().set_rule(Some(Rule { history, expire }));
         })
         .await
+    }
+
+    /// No rule has had such a one, unless its own call was under way too. It lacks the table's offset.
+    async fn next_serial(&self) -> Result<u64, Error> {
+        Ok(self.rules.serial_in_this_era().await?.max(1) + 1)
+    }
+
+    /// From no earlier than the last change that has been answered, unless the system range is down and no peer has them.
+    pub async fn expiries(&self) -> Expiries {
+        Expiries(self.rules.leased_or_cached().await)
     }
 
     /// Of its values and kept versions, at one moment. `None` if a scan of them takes too long.
@@ -183,10 +215,18 @@ impl Access {
     }
 
     /// Adds those of a backup. It replaces and removes none.
-    pub async fn import_rules(&self, caller: &Grant, saved: &Records<PrefixRules>) -> Result<(), AccessError> {
+    pub async fn import_rules(
+        &self,
+        caller: &Grant,
+        saved: &Records<PrefixRules>,
+        format: Format,
+    ) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
+        let serial = self.next_serial().await?;
         self.change_rules(&*caller.guard(&self.service), "", |table| {
-            for (prefix, PrefixRules { rule, bucket, .. }) in saved.clone() {
+            let serial = NonZeroU64::new(serial + locks::serial_offset(table)).filter(|_| format >= Format::SEVENTH);
+            for (prefix, rules) in saved.clone() {
+                let PrefixRules { rule, bucket, .. } = rules.restored_with(serial);
                 let present = table.entry(prefix).or_default();
                 (present.rule, present.bucket) = (present.rule.or(rule), present.bucket.take().or(bucket));
             }

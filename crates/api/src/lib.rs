@@ -24,7 +24,7 @@ pub type Attributes = std::collections::BTreeMap<String, String>;
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 11] = [
+pub const REQUEST_HEADERS: [&str; 12] = [
     ATTEMPT,
     ATTRIBUTES,
     CLUSTER,
@@ -35,6 +35,7 @@ pub const REQUEST_HEADERS: [&str; 11] = [
     PRIORITY,
     RESTORE,
     RESTORE_ID,
+    RULE_SINCE,
     TIMEOUT,
 ];
 
@@ -49,6 +50,8 @@ pub const EXPIRES: &str = "oncekv-expires";
 pub const MODIFIED: &str = "oncekv-modified";
 /// `true` if that time was [shared](Record::modified_shared).
 pub const MODIFIED_SHARED: &str = "oncekv-modified-shared";
+/// Beside that time, in RFC 3339: the value's [`Record::rule_since`].
+pub const RULE_SINCE: &str = "oncekv-rule-since";
 /// The attribute that travels as the header of the same name.
 pub const CONTENT_TYPE: &str = "content-type";
 
@@ -153,6 +156,10 @@ pub struct Record {
     /// That of the latest rule of expiry that was there when it was written. It comes as `id` does, from release 0.7.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rule_serial: Option<u64>,
+    /// A rule of expiry holds for it, though that is dated later. This is the rule's date, in RFC 3339. It comes only with values
+    /// and attributes, and from format 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule_since: Option<String>,
     /// For a kept version: when it was overwritten or deleted, in RFC 3339.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced: Option<String>,
@@ -177,6 +184,7 @@ pub struct Record {
 /// One line of a scan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are records")]
 pub enum ScanLine {
     Record(Record),
     Folder {

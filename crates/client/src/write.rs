@@ -168,13 +168,22 @@ impl Write<String> {
         self.header(HeaderName::from_static(oncekv_api::EXPIRES), &time.to_string()).needing(Format::OLDEST)
     }
 
-    /// Keeps this time, from 1970 to 9999, as when the value was last modified.
-    pub fn modified(mut self, time: SystemTime) -> Self {
+    /// Keeps this time, from 1970 to 9999, as when the value was last modified. One that lies ahead counts as the present.
+    pub fn modified(self, time: SystemTime) -> Self {
+        self.time_header(MODIFIED, time)
+    }
+
+    /// Beside that time: the rule of expiry with [this date](oncekv_api::Record::rule_since) holds for the value here too.
+    pub fn rule_since(self, time: SystemTime) -> Self {
+        self.time_header(oncekv_api::RULE_SINCE, time)
+    }
+
+    fn time_header(mut self, name: &'static str, time: SystemTime) -> Self {
         let mut text = String::new();
         if time < SystemTime::UNIX_EPOCH || write!(text, "{}", humantime::format_rfc3339_millis(time)).is_err() {
             self.call = Err(Error::invalid("a time must be from 1970 to 9999"));
         }
-        self.header(HeaderName::from_static(MODIFIED), &text)
+        self.header(HeaderName::from_static(name), &text)
     }
 
     /// Says that this time was [shared](oncekv_api::Record::modified_shared), so that it proves nothing here either.

@@ -10,7 +10,7 @@ use crate::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, EXPIRES, MODIFIED, MODIFIED_SHARED};
+use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, EXPIRES, MODIFIED, MODIFIED_SHARED, RULE_SINCE};
 use oncekv_gate::{Upload, is_through_proxy};
 use oncekv_large::{Large, is_reserved, size_bytes};
 use oncekv_service::{Request, Response};
@@ -24,6 +24,9 @@ impl Api {
         let (write, mut attributes) =
             (self.write_with_id(call, path)?, attributes(&call.head.headers, expiry::attribute(call)?)?);
         let modified_unix_ms = given_date(&call.head.headers)?;
+        if modified_unix_ms.is_some_and(|given| given.rule_since.is_some()) {
+            self.needs_format(oncekv_types::Format::SEVENTH, RULE_SINCE)?;
+        }
         let is_new = !call.head.headers.contains_key(oncekv_api::RESTORE);
         if let Some(given) = modified_unix_ms.filter(|_| is_new) {
             attributes.insert(PUT_AT.into(), put_now_for(given.unix_ms));
@@ -136,16 +139,23 @@ pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
 }
 
 pub fn given_date(headers: &HeaderMap) -> Result<Option<GivenDate>, Failure> {
-    let parse = |text| {
+    let parse = |name: &str, text| {
         let time =
             humantime::parse_rfc3339(text).ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        let bad = || Failure::bad("bad_header", format!("{MODIFIED} is a time such as 2027-01-05T14:30:00.000Z"));
+        let bad = || Failure::bad("bad_header", format!("{name} is a time such as 2027-01-05T14:30:00.000Z"));
         time.map(|time| time.as_millis() as u64).ok_or_else(bad)
     };
-    match (text(headers, MODIFIED)?.map(parse).transpose()?, text(headers, MODIFIED_SHARED)?) {
-        (unix_ms, None) => Ok(unix_ms.map(GivenDate::new)),
-        (Some(unix_ms), Some("true")) => Ok(Some(GivenDate::shared(unix_ms))),
-        _ => Err(Failure::bad("bad_header", format!("{MODIFIED_SHARED} is `true`, and goes with {MODIFIED}"))),
+    let time = |name| text(headers, name)?.map(|text| parse(name, text)).transpose();
+    let given = match (time(MODIFIED)?, text(headers, MODIFIED_SHARED)?) {
+        (unix_ms, None) => unix_ms.map(GivenDate::new),
+        (Some(unix_ms), Some("true")) => Some(GivenDate::shared(unix_ms)),
+        _ => return Err(Failure::bad("bad_header", format!("{MODIFIED_SHARED} is `true`, and goes with {MODIFIED}"))),
+    };
+    match (given, time(RULE_SINCE)?) {
+        (None, Some(_)) => Err(Failure::bad("bad_header", format!("{RULE_SINCE} goes with {MODIFIED}"))),
+        (_, since) => {
+            Ok(given.map(|given| GivenDate { rule_since: since.and_then(std::num::NonZeroU64::new), ..given }))
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use crate::{
     receive::{claimed_body, text},
 };
 use http::{HeaderName, HeaderValue, StatusCode};
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, EDITS, MODIFIED, MODIFIED_SHARED, RESTORE};
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, EDITS, MODIFIED, MODIFIED_SHARED, RESTORE, RULE_SINCE};
 use oncekv_gate::Upload;
 use oncekv_large::{Claims, claimed};
 use oncekv_types::{Condition, MAX_VALUE_BYTES, Misfit, Patch};
@@ -26,8 +26,9 @@ impl Api {
             let failure = Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_content_type", message);
             return Err(failure.with(HeaderName::from_static("accept-patch"), HeaderValue::from_static(EDITS)));
         }
-        if let Some(name) =
-            [ATTRIBUTES, MODIFIED, MODIFIED_SHARED, RESTORE].into_iter().find(|name| headers.contains_key(*name))
+        if let Some(name) = [ATTRIBUTES, MODIFIED, MODIFIED_SHARED, RESTORE, RULE_SINCE]
+            .into_iter()
+            .find(|name| headers.contains_key(*name))
         {
             return Err(Failure::bad("bad_header", format!("a PATCH can't take {name}: only a put sets that")));
         }

@@ -42,7 +42,9 @@ pub fn check_headers(head: &Parts, route: &Route) -> Result<(), Failure> {
             ATTEMPT if !names_key || !head.headers.contains_key(IDEMPOTENCY_KEY) => {
                 "it goes with a write's Idempotency-Key"
             }
-            MODIFIED | MODIFIED_SHARED | RESTORE if path == "/v1/batch" => "only a put by itself sets that",
+            MODIFIED | MODIFIED_SHARED | RESTORE | oncekv_api::RULE_SINCE if path == "/v1/batch" => {
+                "only a put by itself sets that"
+            }
             EXPIRES if !names_key || head.method != Method::PUT => "only a put by itself sets that",
             oncekv_api::RESTORE_ID if !names_key || !matches!(head.method, Method::PUT | Method::DELETE) => {
                 "only a put or a delete by itself sets that"

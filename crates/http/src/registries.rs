@@ -105,7 +105,10 @@ impl Api {
         }
         // Before the buckets, so that none is ever without its versioning.
         if let Some(rules) = rules {
-            self.access.import_rules(&call.grant, &rules).await.map_err(|error| failure(error, &restored))?;
+            self.access
+                .import_rules(&call.grant, &rules, self.gate.format())
+                .await
+                .map_err(|error| failure(error, &restored))?;
             restored.rules = rules.len() as u64;
         }
         if count > 0 {

@@ -15,7 +15,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use hyper::body::Frame;
-use oncekv_access::{Grant, Role};
+use oncekv_access::{Access, Expiries, Grant, Role};
 use oncekv_api::{PART_SIZES, Record, ScanLine};
 use oncekv_gate::{Batch, Download, Pages, Rest, Start, Wait};
 use oncekv_large::{
@@ -63,6 +63,8 @@ impl Api {
             allowed,
             attributes,
             modified_given,
+            access: (values && attributes && self.gate.format() >= Format::SEVENTH).then(|| self.access.clone()),
+            expiries: None,
             count: 0,
             retained: None,
             page_keep_alive,
@@ -209,6 +211,10 @@ struct Writer {
     allowed: Span,
     attributes: bool,
     modified_given: bool,
+    /// Only if the records are to have all that a restore needs.
+    access: Option<Access>,
+    /// From after the snapshot, once an item has had a rule's serial.
+    expiries: Option<Expiries>,
     count: u64,
     /// For the batch that is being sent.
     retained: Option<KeepAlive>,
@@ -230,6 +236,13 @@ impl Writer {
             batch.entries.iter().try_for_each(|entry| confine(&self.allowed, entry.key()))?;
             let retained = self.large.retain(&batch.entries).await;
             self.retained = pages.close_if_gone(retained).await?;
+            let has_serial = |entry: &ScanEntry| matches!(entry, ScanEntry::Item { item, .. } if item.stamped.is_some_and(|it| it.rules.is_some()));
+            if let Some(access) = &self.access
+                && self.expiries.is_none()
+                && batch.entries.iter().any(has_serial)
+            {
+                self.expiries = Some(access.expiries().await);
+            }
             return Ok((self.chunks(batch)?, Next::Send(pages.into())));
         }
         let end = match (pages.rest().await?, self.page_keep_alive.take()) {
@@ -271,7 +284,7 @@ impl Writer {
     ) -> Result<(Vec<Chunk>, Next), Error> {
         let scan = pages.scan().filter(|_| wait.values);
         self.page_keep_alive = scan.map(|scan| self.keep_alives.begin(scan, cohort, self.span.clone()));
-        self.cohort = cohort;
+        (self.cohort, self.expiries) = (cohort, None);
         loop {
             match self.send(pages).await? {
                 (_, Next::Send(rest)) if self.count == 0 => pages = *rest,
@@ -301,6 +314,7 @@ impl Writer {
             let stored = value.as_ref().filter(|_| self.attributes);
             let parts = stored.map(|stored| unlisted_parts(&item, stored.bytes())).transpose()?.flatten();
             let is_kept = item.replaced_unix_ms().is_some();
+            let rule_since = self.expiries.as_ref().and_then(|expiries| expiries.since_after(&name, &item));
             let record = Record {
                 key: name,
                 version: item.version.to_string(),
@@ -316,6 +330,7 @@ impl Writer {
                     .and_then(|it| it.rules)
                     .map(u64::from)
                     .filter(|_| self.modified_given || stored.is_some()),
+                rule_since: rule_since.map(|since| rfc3339(since.get().min(oncekv_types::LATEST_UNIX_MS))),
                 replaced: item.replaced_unix_ms().map(rfc3339),
                 deleted: item.is_marker(),
                 id: crate::versions::lasting_id(&item).filter(|_| is_kept || self.modified_given || stored.is_some()),

@@ -56,6 +56,7 @@ const MEANINGFUL: Allowed = &[
     oncekv_api::MODIFIED,
     oncekv_api::MODIFIED_SHARED,
     oncekv_api::RESTORE,
+    oncekv_api::RULE_SINCE,
     "range",
     "repr-digest",
 ];

@@ -146,7 +146,11 @@ impl Call<'_> {
                 // They must leave it small enough to be copied.
                 crate::attributes::for_copy(&Item { attributes: attributes.clone(), ..item.clone() })?;
             }
-            let date = GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date() };
+            let rule_since = match item.stamped.and_then(|it| it.rules) {
+                Some(_) => self.store.access.expiries().await.since_after(&target.key.name(), &item),
+                None => None,
+            };
+            let date = GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date(), rule_since };
             let is_suspended = item.id() == VersionId::Null;
             let keep = Keep { restores: Some(item.first_version()), is_suspended, ..Keep::default() };
             let write = |value, attributes, guard| {

@@ -102,6 +102,14 @@ impl Embedded {
         self.shared.embed(node)
     }
 
+    /// The cluster's, and so not those of its front ends.
+    pub fn set_clocks_forward(&self, by_ms: i64) {
+        self.shared.with(move |cluster| {
+            cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms += by_ms);
+            cluster.sleep(secs(2));
+        });
+    }
+
     /// While it is cut off, this node's front ends reach no key and no other node.
     pub fn set_cut_off(&self, cut_off: bool) {
         match cut_off {

@@ -121,6 +121,8 @@ pub struct GivenDate {
     pub unix_ms: u64,
     /// Format 5. Where it comes from, [an earlier value had it too](Item::shares_date).
     pub is_shared: bool,
+    /// Format 7. There a rule of expiry with this [later date](crate::Expire::since_after) held for it. Its leader logs only a serial.
+    pub rule_since: Option<NonZeroU64>,
 }
 
 impl GivenDate {
@@ -130,31 +132,40 @@ impl GivenDate {
     }
 
     pub fn new(unix_ms: u64) -> Self {
-        Self { unix_ms, is_shared: false }
+        Self { unix_ms, is_shared: false, rule_since: None }
     }
 
     pub fn shared(unix_ms: u64) -> Self {
-        Self { unix_ms, is_shared: true }
+        Self { is_shared: true, ..Self::new(unix_ms) }
     }
 }
 
-/// It is a number, as in format 4, and in an array if it is shared.
+/// It is a number, as in format 4, and in an array if it is shared. With a rule's date, the array has all three.
 impl<C> Encode<C> for GivenDate {
     fn encode<W: encode::Write>(&self, to: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
-        if self.is_shared { to.array(1)? } else { to }.u64(self.unix_ms)?.ok()
+        match self.rule_since {
+            Some(since) => to.encode((self.unix_ms, self.is_shared, since))?.ok(),
+            None => if self.is_shared { to.array(1)? } else { to }.u64(self.unix_ms)?.ok(),
+        }
     }
 }
 
 impl<C> CborLen<C> for GivenDate {
     fn cbor_len(&self, context: &mut C) -> usize {
-        usize::from(self.is_shared) + self.unix_ms.cbor_len(context)
+        match self.rule_since {
+            Some(since) => (self.unix_ms, self.is_shared, since).cbor_len(context),
+            None => usize::from(self.is_shared) + self.unix_ms.cbor_len(context),
+        }
     }
 }
 
 impl<C> Decode<'_, C> for GivenDate {
     fn decode(from: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
         match from.datatype()? {
-            Type::Array => from.decode().map(|[unix_ms]: [u64; 1]| Self { unix_ms, is_shared: true }),
+            Type::Array if from.probe().array()? == Some(3) => {
+                from.decode().map(|(unix_ms, is_shared, since)| Self { unix_ms, is_shared, rule_since: Some(since) })
+            }
+            Type::Array => from.decode().map(|[unix_ms]: [u64; 1]| Self::shared(unix_ms)),
             _ => from.u64().map(Self::new),
         }
     }

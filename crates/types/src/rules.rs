@@ -3,7 +3,7 @@
 //! A leader looks up what a write keeps as it proposes that. When things are due is in no log: it follows from their dates and
 //! the rules of the day, so a rule that is lengthened or removed spares what is still there.
 
-use crate::{Attributes, Item, Keep, Key, Space, Span};
+use crate::{Attributes, GivenDate, Item, Keep, Key, Space, Span};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZeroU64, ops::Bound, time::Duration};
 
@@ -69,14 +69,52 @@ pub struct Expire {
     /// Format 6, if the rule was set in this cluster. Values from before it have a lesser [`Stamped::rules`](crate::Stamped::rules).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since_serial: Option<NonZeroU64>,
+    /// Format 7, if a restore has brought it with no serial. It also holds for the values that have this one, as its date may lie ahead.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restored_serial: Option<NonZeroU64>,
 }
 
 impl Expire {
+    /// It goes by dates alone.
+    pub fn new(after_s: u32, since_unix_ms: u64) -> Self {
+        Self { after_s, since_unix_ms, since_serial: None, restored_serial: None }
+    }
+
+    fn serial(&self) -> Option<NonZeroU64> {
+        self.since_serial.or(self.restored_serial)
+    }
+
+    fn holds_by_date(&self, written_unix_ms: u64) -> bool {
+        self.since_serial.is_none() && self.since_unix_ms <= written_unix_ms
+    }
+
     fn holds_for(&self, item: &Item) -> bool {
-        match self.since_serial {
-            Some(serial) => Some(serial) <= item.stamped.and_then(|stamped| stamped.rules),
-            None => self.since_unix_ms <= item.written_unix_ms(),
-        }
+        let has_serial = |serial| Some(serial) <= item.stamped.and_then(|stamped| stamped.rules);
+        self.serial().is_some_and(has_serial) || self.holds_by_date(item.written_unix_ms())
+    }
+
+    /// Its date, if it holds for the item though that seems older. The item's copies must [bring that along](GivenDate::rule_since).
+    pub fn since_after(&self, item: &Item) -> Option<NonZeroU64> {
+        NonZeroU64::new(self.since_unix_ms).filter(|since| since.get() > item.written_unix_ms() && self.holds_for(item))
+    }
+}
+
+/// When a restored or mirrored value was written at its source.
+#[derive(Clone, Copy, Debug)]
+pub struct FirstWritten {
+    unix_ms: u64,
+    rule_since: Option<NonZeroU64>,
+}
+
+impl FirstWritten {
+    /// For a put that gives this date, before its leader [fixes](fix_expiry) it. `None` if its value is new.
+    pub fn of(attributes: &Attributes, GivenDate { unix_ms, rule_since, .. }: GivenDate) -> Option<Self> {
+        let is_new = attributes.get(PUT_AT).is_some_and(|text| text.starts_with(UNKNOWN_TIME));
+        (!is_new).then(|| Self { unix_ms: put_unix_ms(attributes, unix_ms).unwrap_or(unix_ms), rule_since })
+    }
+
+    fn is_after(self, expire: &Expire) -> bool {
+        expire.since_unix_ms <= self.unix_ms || self.rule_since.map(u64::from) == Some(expire.since_unix_ms)
     }
 }
 
@@ -211,13 +249,16 @@ impl Rules {
     }
 
     /// What a value that is written now gets for its [`Stamped::rules`](crate::Stamped::rules).
-    /// A restored or mirrored one was [first written](first_written_unix_ms) elsewhere, and so goes by that time.
-    pub fn serial_for(&self, key: &Key, first_unix_ms: Option<u64>) -> Option<NonZeroU64> {
-        let expiries = self.matching(key).filter_map(|(_, rules)| rules.rule?.expire);
-        expiries
-            .filter(|it| first_unix_ms.is_none_or(|first| it.since_unix_ms <= first))
-            .filter_map(|it| it.since_serial)
-            .max()
+    /// A restored or mirrored one goes by when it was `first` written.
+    pub fn serial_for(&self, key: &Key, first: Option<FirstWritten>) -> Option<NonZeroU64> {
+        let expiries = || self.matching(key).filter_map(|(_, rules)| rules.rule?.expire);
+        let Some(first) = first else { return expiries().filter_map(|it| it.serial()).max() };
+        // A serial brings a value under all lesser ones too, and a restored rule may be older than those.
+        let least_sparing = expiries().filter(|it| !first.is_after(it)).filter_map(|it| it.serial()).min();
+        let is_safe = |serial: &NonZeroU64| least_sparing.is_none_or(|sparing| *serial < sparing);
+        let in_force = self.rule(key).and_then(|rule| rule.expire);
+        let needed = in_force.filter(|it| first.is_after(it) && !it.holds_by_date(first.unix_ms));
+        expiries().filter_map(|it| it.serial()).filter(is_safe).chain(needed.and_then(|it| it.serial())).max()
     }
 
     /// False if no rule gives any value of the span an expiry.
@@ -320,7 +361,7 @@ impl PrefixRules {
 
     /// For a cluster whose values have no serials from this one. Its expiry then goes by their dates.
     pub fn portable(mut self) -> Self {
-        self.expire_mut().into_iter().for_each(|expire| expire.since_serial = None);
+        self.expire_mut().into_iter().for_each(|expire| *expire = Expire::new(expire.after_s, expire.since_unix_ms));
         Self { is_inherited: false, ..self.exported() }
     }
 
@@ -334,11 +375,19 @@ impl PrefixRules {
         self
     }
 
-    /// For [portable](Self::portable) ones that replace `present`. An expiry that began here keeps its serial.
+    /// For [portable](Self::portable) ones that replace `present`. An expiry that is here already keeps its serial.
     pub fn in_place_of(mut self, present: &Self) -> Self {
-        if let Some((new, old)) = self.expire_mut().zip(present.rule.and_then(|rule| rule.expire)) {
-            new.since_serial = old.since_serial.filter(|_| old.since_unix_ms == new.since_unix_ms);
+        if let Some((new, old)) = self.expire_mut().zip(present.rule.and_then(|rule| rule.expire))
+            && old.since_unix_ms == new.since_unix_ms
+        {
+            *new = Expire { after_s: new.after_s, ..old };
         }
+        self
+    }
+
+    /// For [portable](Self::portable) ones that a restore brings. No rule or value of their new cluster has had such a serial.
+    pub fn restored_with(mut self, serial: Option<NonZeroU64>) -> Self {
+        self.expire_mut().into_iter().for_each(|expire| expire.restored_serial = serial);
         self
     }
 
@@ -368,10 +417,18 @@ fn put_unix_ms(attributes: &Attributes, dated_unix_ms: u64) -> Option<u64> {
     put.parse().ok().filter(|&put| put <= crate::LATEST_UNIX_MS)
 }
 
-/// For a put that gives this date, before its leader [fixes](fix_expiry) it. `None` if its value is new.
-pub fn first_written_unix_ms(attributes: &Attributes, given_unix_ms: u64) -> Option<u64> {
-    let is_new = attributes.get(PUT_AT).is_some_and(|text| text.starts_with(UNKNOWN_TIME));
-    (!is_new).then(|| put_unix_ms(attributes, given_unix_ms).unwrap_or(given_unix_ms))
+impl GivenDate {
+    /// The date that a client's put gets from an entry of this time. No [blind span](crate::BlindSpans) could cover a later one, were
+    /// the put undone. Its expiry must have been [fixed](fix_expiry).
+    pub fn at_most(self, now_unix_ms: u64, attributes: &mut Attributes) -> Self {
+        if self.unix_ms <= now_unix_ms {
+            return self;
+        }
+        if let Some(put) = put_unix_ms(attributes, self.unix_ms) {
+            attributes.insert(PUT_AT.into(), format!("{put:015}/{now_unix_ms}"));
+        }
+        Self::new(now_unix_ms)
+    }
 }
 
 pub fn fix_expiry(attributes: &mut Attributes, now_unix_ms: u64) {
@@ -465,6 +522,28 @@ mod tests {
         assert_eq!(rules.keep(&Key::new(Space::Internal, "a/")), None);
         let bounds = ["0", "a/", "a/b/c", "a/c"].map(|name| rules.next_bound(&key(name)));
         assert_eq!(bounds, ["a/", "a/b/", "a/b0", "a0"].map(key));
+    }
+
+    #[test]
+    fn a_restored_value_comes_under_no_rule_that_spares_it_by_way_of_another_s_serial() {
+        let expiring = |expire| PrefixRules { rule: Some(Rule { history: None, expire }), ..PrefixRules::default() };
+        let own = expiring(Some(Expire { since_serial: NonZeroU64::new(5), ..Expire::new(1, 300) }));
+        let restored = expiring(Some(Expire::new(1, 100))).restored_with(NonZeroU64::new(9));
+        let rules = rules([("a/", restored), ("a/own/", own)]);
+        let serial = |name, unix_ms, since| {
+            let given = GivenDate { rule_since: NonZeroU64::new(since), ..GivenDate::new(unix_ms) };
+            rules.serial_for(&key(name), FirstWritten::of(&Attributes::default(), given)).map_or(0, u64::from)
+        };
+        assert_eq!([serial("a/x", 50, 0), serial("a/x", 50, 100), serial("a/x", 50, 200)], [0, 9, 0]);
+        assert_eq!([serial("a/own/x", 200, 0), serial("a/own/x", 50, 300), serial("a/own/x", 400, 0)], [0, 5, 9]);
+    }
+
+    #[test]
+    fn a_put_that_gave_a_date_ahead_still_counts_from_its_own_time() {
+        let mut attributes = Attributes::from([(PUT_AT.into(), "000000000000007/900".into())]);
+        assert_eq!(GivenDate::shared(900).at_most(900, &mut attributes), GivenDate::shared(900));
+        assert_eq!(GivenDate::shared(900).at_most(50, &mut attributes), GivenDate::new(50));
+        assert_eq!(put_unix_ms(&attributes, 50), Some(7));
     }
 
     #[test]

@@ -126,7 +126,11 @@ impl Write {
 
     /// The oldest format that has all of it, of those that nodes run in.
     pub fn format(&self) -> Format {
-        if matches!(self.change, Change::Stage(_)) { Format::SEVENTH } else { Format::OLDEST }
+        match self.change {
+            Change::Put { modified_unix_ms: Some(date), .. } if date.rule_since.is_some() => Format::SEVENTH,
+            Change::Stage(_) => Format::SEVENTH,
+            _ => Format::OLDEST,
+        }
     }
 }
 

@@ -160,6 +160,9 @@ pub struct Lineage {
     /// From the same, its [rule serial](oncekv_api::Record::rule_serial).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serial: Option<u64>,
+    /// From the same, the [date of a rule](oncekv_api::Record::rule_since) that holds for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule_since_unix_ms: Option<u64>,
 }
 
 impl Lineage {
@@ -189,6 +192,7 @@ impl Saved {
                 is_followed: false,
                 replaced_unix_ms: record.replaced.as_deref().map(unix_ms).transpose()?,
                 serial: record.rule_serial,
+                rule_since_unix_ms: record.rule_since.as_deref().map(unix_ms).transpose()?,
             },
         };
         if let Some(sizes) = &record.parts {

@@ -108,11 +108,7 @@ mod tests {
         let mut record = |prefix: &str| {
             let lives = [None, None, Some(DAY_S), Some(9 * DAY_S)];
             let history = History { every_s: any(rng, &[None, Some(60)]), for_s: any(rng, &lives) };
-            let expire = any(rng, &lives).map(|after_s| Expire {
-                after_s,
-                since_unix_ms: any(rng, &[10, 20]),
-                since_serial: None,
-            });
+            let expire = any(rng, &lives).map(|after_s| Expire::new(after_s, any(rng, &[10, 20])));
             let rule = Rule { history: any(rng, &[None, Some(history)]), expire };
             let lifecycle = Lifecycle {
                 prefix: any(rng, &["", "cycle/", "in/cycle/"]).into(),

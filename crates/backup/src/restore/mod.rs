@@ -102,6 +102,7 @@ struct Job<'a> {
     client: &'a Client,
     chain: Chain,
     names: Names,
+    format: Format,
     /// The prefix that gets the keys. `None` if no rows can be staged there, and so only values are put.
     site: Option<Site<Http>>,
     /// The chain gives kept versions. That isn't known of a pipe.
@@ -204,7 +205,7 @@ impl Options {
         );
         let jobs = self.jobs.map_or((status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS), NonZeroUsize::get);
         let (omissions, meter) = Default::default();
-        Ok((Job { options: self, client, chain, names, site, has_versions, jobs, omissions, meter }, copy_of))
+        Ok((Job { options: self, client, chain, names, format, site, has_versions, jobs, omissions, meter }, copy_of))
     }
 }
 
@@ -240,6 +241,7 @@ impl Job<'_> {
             if saved.attributes.remove(PIECES).is_some() {
                 warn(format_args!("Left out the attribute {PIECES:?} of {key:?}, which is now the store's own"));
             }
+            saved.lineage.rule_since_unix_ms.take_if(|_| self.format < Format::SEVENTH);
             each(Saved { key, ..saved }, value)
         };
         self.chain.each_value(place, rename).map(drop)

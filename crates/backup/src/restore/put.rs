@@ -5,7 +5,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Write};
 use oncekv_command::stream::put_reader;
-use oncekv_types::LATEST_UNIX_MS;
+use oncekv_types::{LATEST_UNIX_MS, PUT_AT};
 use std::{
     io::Read,
     time::{Duration, SystemTime},
@@ -38,9 +38,11 @@ pub async fn delete(client: Client, key: String, existing: Existing) -> Result<b
 }
 
 /// A plain list of parts may have been restored as an attribute, or as the parts themselves.
-fn without_parts(attributes: Attributes) -> Attributes {
+/// The time of a put is followed by the value's date, which changes if it lay ahead.
+fn comparable(attributes: Attributes) -> Attributes {
     let mut saved = Saved { attributes, ..Saved::default() };
     saved.take_parts();
+    saved.attributes.get_mut(PUT_AT).into_iter().for_each(|text| text.truncate(text.find('/').unwrap_or(text.len())));
     saved.attributes
 }
 
@@ -119,20 +121,23 @@ impl Put {
 
     /// Has a put keep all that was saved. Its body begins with the [`list`](Saved::take_list).
     fn keeping_all(&self, put: Write<String>, list: &[u8]) -> Write<String> {
-        let modified = SystemTime::UNIX_EPOCH + Duration::from_millis(self.saved.modified_unix_ms.min(LATEST_UNIX_MS));
-        let put = put.attributes(&self.saved.attributes).modified(modified);
+        let time = |unix_ms: u64| SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms.min(LATEST_UNIX_MS));
+        let put = put.attributes(&self.saved.attributes).modified(time(self.saved.modified_unix_ms));
+        let put = self.saved.lineage.rule_since_unix_ms.map(time).into_iter().fold(put, Write::rule_since);
         let put = if self.saved.is_modified_shared { put.modified_shared() } else { put };
         if list.is_empty() { put.restoring() } else { put.restoring_parts(list.len() / size_of::<u64>()) }
     }
 
+    /// A put can't keep a date that lies ahead.
     fn has_date_of(&self, record: &Record) -> bool {
-        crate::archive::unix_ms(&record.modified).is_ok_and(|unix_ms| unix_ms == self.saved.modified_unix_ms)
+        let is_ahead = SystemTime::UNIX_EPOCH + Duration::from_millis(self.saved.modified_unix_ms) > SystemTime::now();
+        is_ahead || crate::archive::unix_ms(&record.modified).is_ok_and(|it| it == self.saved.modified_unix_ms)
     }
 
     /// The value of `record`, if it is to be compared, and only its bytes could differ.
     async fn download_if_alike(&self, record: &Record, size: u64) -> Result<Option<Download>, Error> {
         let [found, saved] =
-            [record.attributes.clone().unwrap_or_default(), self.saved.attributes.clone()].map(without_parts);
+            [record.attributes.clone().unwrap_or_default(), self.saved.attributes.clone()].map(comparable);
         if self.existing == Existing::Keep || record.size != size || found != saved {
             return Ok(None);
         }

@@ -16,7 +16,7 @@ use oncekv_api::{
 use oncekv_command::transfer::Meter;
 use oncekv_copy::{Feed, ListedRow, Outcome, StagedRow};
 use oncekv_types::{
-    Content, Key, LATEST_UNIX_MS, MAX_VALUE_BYTES, Order, Row, Rules, Space, Span, Version, first_written_unix_ms,
+    Content, FirstWritten, GivenDate, Key, LATEST_UNIX_MS, MAX_VALUE_BYTES, Order, Row, Rules, Space, Span, Version,
 };
 use std::{io::Read, num::NonZeroU64, time::SystemTime};
 use tokio::runtime::Handle;
@@ -109,8 +109,10 @@ impl Maker {
         let list = if has_long_list { saved.take_list(size_bytes) } else { Vec::new() };
         let (attributes, modified_unix_ms) =
             (saved.attributes.into_iter().collect(), saved.modified_unix_ms.min(LATEST_UNIX_MS));
-        // A rule is dated after all the values that it spares.
-        let by_date = || self.rules.serial_for(&key, first_written_unix_ms(&attributes, modified_unix_ms));
+        // A rule is dated after all the values that it spares, and any other with an earlier date names it.
+        let rule_since = saved.lineage.rule_since_unix_ms.and_then(NonZeroU64::new);
+        let given = GivenDate { rule_since, ..GivenDate::new(modified_unix_ms) };
+        let by_date = || self.rules.serial_for(&key, FirstWritten::of(&attributes, given));
         let rules = saved.lineage.serial.and_then(NonZeroU64::new).filter(|_| self.has_serials).or_else(by_date);
         let rules = rules.filter(|_| !saved.lineage.is_marker);
         let replaced_unix_ms = order.map(|_| match job.options.standby {

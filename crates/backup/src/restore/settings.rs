@@ -17,7 +17,10 @@ use oncekv_client::{Client, Entry, Error, Method};
 use oncekv_command::output::warn;
 use oncekv_types::{PrefixRules, Rules};
 use serde_json::Value;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+};
 
 fn changed(table: &Table, change: fn(PrefixRules) -> PrefixRules) -> Table {
     let records = table.iter().map(|(prefix, rules)| (prefix.clone(), change(rules.clone())));
@@ -44,6 +47,16 @@ pub fn replace(job: &Job, settings: &mut CopySettings, saved: &Registries, has_s
         let deleting = rules.iter().filter(|(prefix, rules)| harmless.get(*prefix) != Some(rules));
         job.omissions.add(Omission::UnconfirmedRules, deleting.count() as u64);
         rules = harmless;
+    }
+    if !has_serials {
+        let serial = NonZeroU64::new(settings.serial_floor);
+        for (prefix, rules) in &mut rules {
+            // The rows of an earlier restore may have a serial that it gave.
+            let earlier = settings.rules.get(prefix).and_then(|own| own.rule?.expire);
+            let since = rules.rule.and_then(|rule| rule.expire).map(|it| it.since_unix_ms);
+            let kept = earlier.filter(|it| Some(it.since_unix_ms) == since).and_then(|it| it.restored_serial);
+            *rules = rules.clone().restored_with(kept.or(serial));
+        }
     }
     let [own, new] = [&settings.rules, &rules].map(|table| changed(table, PrefixRules::portable));
     for prefix in own.keys().filter(|prefix| is_first && own.get(*prefix) != new.get(*prefix)) {

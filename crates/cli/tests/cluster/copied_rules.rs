@@ -135,18 +135,81 @@ fn an_expiry_that_recover_may_have_revived_is_restored_only_once_it_is_confirmed
     assert_eq!(rules(&standby), rules(&source));
 }
 
-#[test]
-fn a_restored_rule_that_is_dated_ahead_expires_just_the_values_that_it_does_at_its_source() {
-    let [source, restored] = sites();
-    put(&source, "tmp/before", "1");
-    rule(&source, "set tmp/ --expire 1h");
-    // As it would be after a value from a leap of all clocks.
+/// Puts `tmp/before`, and then `tmp/after` under a rule that is as it would be after a value from a leap of all clocks.
+fn put_around_a_rule_that_is_dated_ahead(source: &Cluster) {
+    put(source, "tmp/before", "1");
+    rule(source, "set tmp/ --expire 1h");
     let mut settings = crate::locks::settings_of(source.node(1), "");
     settings["rules"]["tmp/"]["rule"]["expire"]["since_unix_ms"] = 32_000_000_000_000u64.into();
     crate::locks::replace_settings(source.node(1), &settings);
-    put(&source, "tmp/after", "1");
-    restored.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
-    put(&restored, "tmp/later", "1");
-    rule(&restored, "set tmp/ --expire 1s");
-    until("two have expired", || restored.run("ls").text() == "tmp/before\n");
+    put(source, "tmp/after", "1");
+}
+
+/// Also of a value that is put there now.
+fn assert_the_rule_spares_only(site: &Cluster, keys: &str) {
+    put(site, "tmp/later", "1");
+    rule(site, "set tmp/ --expire 1s");
+    until("the others have expired", || site.run("ls tmp/").text() == keys);
+}
+
+#[test]
+fn a_restored_rule_that_is_dated_ahead_expires_just_the_values_that_it_does_at_its_source() {
+    let [source, empty, with_rules, with_keys] = sites();
+    put_around_a_rule_that_is_dated_ahead(&source);
+    rule(&with_rules, "set own/ --expire 1h");
+    put(&with_keys, "own/a", "1");
+    let restore = format!("restore {}", back_up(&source, "1.tar"));
+    for site in [empty, with_rules, with_keys] {
+        site.run(&restore).text();
+        assert_the_rule_spares_only(&site, "tmp/before\n");
+    }
+}
+
+#[test]
+fn a_rule_that_is_dated_ahead_expires_the_same_values_once_a_backup_of_its_prefix_has_brought_them_back() {
+    let [site] = sites();
+    put_around_a_rule_that_is_dated_ahead(&site);
+    site.run("backup tmp/ 1.tar").text();
+    put(&site, "tmp/before tmp/after", "2");
+    site.run("restore 1.tar --into tmp/old/").text();
+    site.run("restore 1.tar --overwrite").text();
+    assert_the_rule_spares_only(&site, "tmp/before\ntmp/old/tmp/before\n");
+}
+
+#[test]
+fn a_rule_that_is_dated_ahead_expires_the_same_objects_once_their_tags_have_changed() {
+    let [site] = sites();
+    assert_eq!(site.node(1).s3(Node::OPEN, "PUT", "/tmp", &[], b"").status, 200);
+    put_around_a_rule_that_is_dated_ahead(&site);
+    let s3 = Node { port: site.node(1).s3_port() };
+    let (endpoint, key) = (format!("http://127.0.0.1:{}", s3.port), Credentials::new(Node::OPEN.0, Node::OPEN.1));
+    let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, "tmp", "us-east-1").unwrap();
+    for name in ["before", "after"] {
+        let mut put = bucket.put_object(Some(&key), name);
+        put.query_mut().insert("tagging", "");
+        let (url, tags) = (put.sign(Duration::from_secs(60)), "<Tag><Key>a</Key><Value>b</Value></Tag>");
+        let body = format!("<Tagging><TagSet>{tags}</TagSet></Tagging>");
+        assert_eq!(s3.send("PUT", &url.as_str()[endpoint.len()..], &[], body.as_bytes()).status, 200);
+    }
+    assert_the_rule_spares_only(&site, "tmp/before\n");
+}
+
+#[test]
+fn a_rule_that_is_dated_ahead_and_restored_without_its_serial_expires_what_is_written_after_it() {
+    let ((relay, source), [restored]) = (Relay::with_cluster(), sites());
+    put_around_a_rule_that_is_dated_ahead(&source);
+    // As a cluster in format 6 gives them.
+    let mut registries = source.node(1).get("/v1/registries").json();
+    registries["serial_floor"].take();
+    relay.set(move |line| match line.contains("/v1/registries") {
+        true => Verdict::Answer(200, registries.clone()),
+        false => Verdict::Pass,
+    });
+    let restore = format!("restore --standby {}", back_up(&source, "1.tar"));
+    (0..2).for_each(|_| _ = restored.run(&restore).text());
+    assert!(
+        crate::locks::settings_of(restored.node(1), "")["rules"]["tmp/"]["rule"]["expire"]["since_serial"].is_null()
+    );
+    restored.run(&format!("mirror '' --to http://127.0.0.1:{} --promote", restored.node(1).port)).text();
+    assert_the_rule_spares_only(&restored, "tmp/before\n");
 }

@@ -150,6 +150,27 @@ fn a_keyed_write_that_is_dated_ahead_is_refused() {
 }
 
 #[test]
+fn a_given_date_that_lies_ahead_counts_as_the_present() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, ahead) = (cluster.node(1), ("Oncekv-Modified", "2999-01-01T00:00:00Z"));
+    let before = std::time::SystemTime::now() - std::time::Duration::from_millis(1);
+    assert_eq!(node.send("PUT", &kv("new"), &[ahead], b"x").status, 200);
+    assert_eq!(node.send("PUT", &kv("restored"), &[ahead, ("Oncekv-Restore", "true")], b"x").status, 200);
+    for record in &node.get("/v1/scan").lines()[..2] {
+        let modified = humantime::parse_rfc3339(record["modified"].as_str().unwrap()).unwrap();
+        assert!((before..std::time::SystemTime::now()).contains(&modified), "{record}");
+    }
+}
+
+#[test]
+fn a_rule_s_date_is_refused_unless_it_is_a_time_beside_a_given_date() {
+    let cluster = Cluster::start("--nodes 1");
+    let [modified, since] = ["Oncekv-Modified", "Oncekv-Rule-Since"].map(|name| (name, "2020-01-01T00:00:00Z"));
+    let put = |headers: &[_]| cluster.node(1).send("PUT", &kv("k"), headers, b"x").status;
+    assert_eq!([put(&[since]), put(&[modified, (since.0, "soon")]), put(&[modified, since])], [400, 400, 200]);
+}
+
+#[test]
 fn the_last_modified_of_a_value_that_is_dated_ahead_passes_for_no_value_that_is_restored_over_it() {
     let cluster = Cluster::start("--nodes 1");
     let (node, now) = (cluster.node(1), std::time::SystemTime::now());

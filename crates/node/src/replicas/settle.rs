@@ -18,7 +18,8 @@ use futures_channel::oneshot::Sender;
 use oncekv_replication::{Action, Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
 use oncekv_types::{
-    EntryTime, Error, Format, LogIndex, Position, RangeId, Span, Value, Version, first_written_unix_ms, fix_expiry,
+    EntryTime, Error, FirstWritten, Form, Format, GivenDate, LogIndex, Position, RangeId, Space, Span, Value, Version,
+    fix_expiry,
 };
 use oncekv_wire::Message;
 use std::collections::VecDeque;
@@ -76,18 +77,20 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         }
         let replica = replicas.at(range);
         let (mut rules, is_edit) = (None, matches!(command.action, Action::Edit(..)));
-        let first_unix_ms =
-            command.put().filter(|_| !is_edit).and_then(|it| first_written_unix_ms(&it.attributes, it.date?.unix_ms));
+        let first = command.put().filter(|_| !is_edit).and_then(|it| FirstWritten::of(&it.attributes, it.date?));
         command.follow_rules(|key| {
-            rules = rules.max(env.rules.latest().serial_for(key, first_unix_ms));
+            rules = rules.max(env.rules.latest().serial_for(key, first));
             env.keep(key)
         });
         // These inherit attributes, of which any serial has them drop the time of the put. No rule has this one.
         let inherits = (is_edit || command.batch().is_some()) && replica.stamps.rules > 0;
         rules = rules.max(inherits.then_some(std::num::NonZeroU64::MIN));
-        let time = Some(EntryTime { rules, ..time });
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
         command.put_mut().into_iter().for_each(|put| fix_expiry(&mut put.attributes, env.late_unix_ms()));
+        if env.formats.active() >= Format::SEVENTH {
+            fix_date(&mut command, time.unix_ms);
+        }
+        let time = Some(EntryTime { rules, ..time });
         // A resend has needed it only for that.
         command.brief.take_if(|_| command.idempotency_key.is_some());
         command.brief.iter_mut().for_each(|brief| brief.text = Box::default());
@@ -101,6 +104,18 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
     replicas.at(range).group.propose(offered.iter().map(|offered| offered.command.clone()).collect());
     persist(replicas, env, range, offered);
     replicas.touch(range);
+}
+
+/// A client can give no date that lies ahead. A mirror and a purge keep the one that a value has.
+fn fix_date(command: &mut WriteCommand, now_unix_ms: u64) {
+    let is_client_s = command.key.is_in(Space::User) && command.mirror.is_none();
+    if let Action::Put(put) = &mut command.action
+        && let Some(given) = put.date
+        && is_client_s
+        && !matches!(put.form, Form::Rewritten { .. })
+    {
+        put.date = Some(GivenDate { rule_since: None, ..given }.at_most(now_unix_ms, &mut put.attributes));
+    }
 }
 
 pub fn settle_dirty(replicas: &mut Replicas, env: &mut Env) -> Result<()> {

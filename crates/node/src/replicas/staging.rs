@@ -265,7 +265,7 @@ impl Applying<'_> {
 
     /// It keeps its source's date, and learns which dates the key has had here.
     fn date_installed(&mut self, key: &Key, old: Option<&Record>, item: &mut Item, staged: Stamped) -> Result<()> {
-        let given = GivenDate { unix_ms: item.modified_unix_ms, is_shared: staged.shares_date };
+        let given = GivenDate { is_shared: staged.shares_date, ..GivenDate::new(item.modified_unix_ms) };
         self.date(key, old, item, Some(given))?;
         item.stamped = item.stamped.map(|Stamped { past, shares_date, .. }| Stamped { past, shares_date, ..staged });
         Ok(())

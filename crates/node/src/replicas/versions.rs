@@ -217,7 +217,7 @@ impl Applying<'_> {
         let versioning = VersionInfo { is_named, most_older, first_version, first_stamp, ..VersionInfo::default() };
         let versioning = Some(versioning.into());
         let mut item = Item { version, versioning, ..kept.clone() };
-        let given = GivenDate { unix_ms: kept.modified_unix_ms, is_shared: kept.shares_date() };
+        let given = GivenDate { is_shared: kept.shares_date(), ..GivenDate::new(kept.modified_unix_ms) };
         let before = self.take_tombstone(key)?;
         self.begin(&mut item, before, Some(given));
         item.set_has_moved_base(kept.has_moved_base());

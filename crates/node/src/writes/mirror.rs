@@ -64,7 +64,7 @@ impl Leader {
         if let Form::Compressed { .. } = form {
             self.replace_cached_base(key, id, &blob)?;
         }
-        let date = Some(GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date() });
+        let date = Some(GivenDate { is_shared: item.shares_date(), ..GivenDate::new(item.modified_unix_ms) });
         let keep = Some(self.cx.with(|replicas, _| {
             let own = replicas.serving(key).filter(|own| own.stamps().has_kept);
             let may_have_twin = own.is_some_and(|own| own.range().span.covers(&key.history()));

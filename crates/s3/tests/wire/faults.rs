@@ -158,7 +158,11 @@ async fn a_stored_lifecycle_that_no_bucket_shows_is_dropped_and_its_date_of_the_
     let rule = serde_json::json!({ "id": "", "prefix": "", "has_filter": false, "is_enabled": true, "expire_unix_ms": oncekv_types::LATEST_UNIX_MS + 1 });
     let stray = serde_json::json!({ "bucket": { "created_unix_ms": 1, "lifecycle": [rule] } });
     let table = serde_json::value::to_raw_value(&serde_json::json!({ "gone/": stray, "plain/": stray })).unwrap();
-    server.access.import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap()).await.unwrap();
+    server
+        .access
+        .import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap(), oncekv_types::Format::SEVENTH)
+        .await
+        .unwrap();
     tokio::time::pause();
     tokio::time::sleep(Duration::from_secs(90)).await;
     assert_eq!(Vec::from_iter(server.access.all_rules().await.unwrap().into_keys()), ["docs/"]);
@@ -216,7 +220,11 @@ async fn the_rules_of_a_restore_s_buckets_stay_while_more_come_and_their_version
     tokio::time::pause();
     for number in 0..8 {
         let table = serde_json::value::to_raw_value(&serde_json::json!({ format!("b{number}/"): rules })).unwrap();
-        server.access.import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap()).await.unwrap();
+        server
+            .access
+            .import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap(), oncekv_types::Format::SEVENTH)
+            .await
+            .unwrap();
         tokio::time::sleep(Duration::from_secs(10)).await;
     }
     assert_eq!(first().await, Some((versioning, 1)));

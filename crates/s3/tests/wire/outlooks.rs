@@ -15,6 +15,7 @@ async fn start(clock_correction_seconds: i64) -> Server {
 #[tokio::test]
 async fn a_node_whose_clock_is_slow_lists_no_object_as_older_than_it_is() {
     let server = start(600).await;
+    server.store.set_clocks_forward(660_000);
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 602;
     let (value, modified_unix_ms) = (Value::default(), Some(seconds * 1000));
     let change = Change::Put {

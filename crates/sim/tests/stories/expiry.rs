@@ -2,7 +2,7 @@
 
 mod outages;
 
-use crate::{members, tell, version};
+use crate::{in_oldest_format, members, put_ahead_and_upgrade, tell, version};
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{
@@ -41,7 +41,7 @@ fn left(cluster: &mut Cluster) -> Vec<String> {
 
 fn expiring(after_s: u32, since_unix_ms: u64) -> PrefixRules {
     PrefixRules {
-        rule: Some(Rule { history: None, expire: Some(Expire { after_s, since_unix_ms, since_serial: None }) }),
+        rule: Some(Rule { history: None, expire: Some(Expire::new(after_s, since_unix_ms)) }),
         ..PrefixRules::default()
     }
 }
@@ -530,9 +530,7 @@ fn one_machine_that_reboots_while_all_nodes_are_stopped_delays_no_expiry() {
 /// It has been put with a date that is a minute ahead, and then been copied onto itself, and so still has that date.
 fn inherit_a_date(cluster: &mut Cluster, pause_s: u64) {
     let date = std::time::UNIX_EPOCH + secs(today_unix_ms(cluster) / 1000 + 60);
-    let put =
-        http::Request::put("/v1/kv/front-a").header("oncekv-modified", humantime::format_rfc3339(date).to_string());
-    assert_eq!(cluster.http(0, None, put, "text").0, 200);
+    put_ahead_and_upgrade(cluster, "front-a", date);
     cluster.sleep(secs(pause_s));
     for batch in [r#"{"copy":"front-a","to":"front-b"}"#, r#"{"move":"front-b","to":"front-a"}"#] {
         assert_eq!(cluster.http(0, None, http::Request::post("/v1/batch"), batch).0, 200);
@@ -541,7 +539,7 @@ fn inherit_a_date(cluster: &mut Cluster, pause_s: u64) {
 
 #[test]
 fn a_rule_counts_from_no_earlier_write_than_the_last_though_the_date_is_the_same() {
-    tell(Shape::default(), |cluster| {
+    tell(in_oldest_format(Shape::default()), |cluster| {
         cluster.set_rules(&[("front-", expiring(20, 0))]);
         cluster.start_servers();
         cluster.sleep(secs(5));
@@ -577,9 +575,10 @@ fn a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies() {
             cluster.wait_until_healthy();
         }
     };
-    for date_ahead in [leap_and_restart, leap_and_replace_all_disks, |cluster: &mut Cluster| inherit_a_date(cluster, 0)]
-    {
-        tell(Shape::default(), |cluster| {
+    let shapes = [Shape::default(), Shape::default(), in_oldest_format(Shape::default())];
+    let ways = [leap_and_restart, leap_and_replace_all_disks, |cluster: &mut Cluster| inherit_a_date(cluster, 0)];
+    for (shape, date_ahead) in shapes.into_iter().zip(ways) {
+        tell(shape, |cluster| {
             cluster.start_servers();
             cluster.sleep(secs(5));
             date_ahead(cluster);
@@ -590,7 +589,7 @@ fn a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies() {
     }
 }
 
-/// In an exact copy, which goes by serials, and in a restore among other rules, which goes by dates.
+/// In an exact copy, which goes by serials, and in a restore of an archive from before format 7, which goes by dates.
 fn expiries_in_copies(cluster: &mut Cluster, key: &str) -> [Option<u64>; 2] {
     let saved: serde_json::Value = cluster.http(0, None, http::Request::get("/v1/registries"), "").1.parse().unwrap();
     let exact: std::collections::BTreeMap<String, oncekv_types::PrefixRules> =
@@ -600,41 +599,78 @@ fn expiries_in_copies(cluster: &mut Cluster, key: &str) -> [Option<u64>; 2] {
     [exact, dated].map(|rules| oncekv_types::Rules::from(rules).expiry_unix_ms(&Key::user(key).unwrap(), &item))
 }
 
-fn set_a_rule_after_a_leap_has_dated(key: &str, other_keys: usize, needs_dates: bool) {
+fn put_text(cluster: &mut Cluster, key: &str) {
+    version(cluster.call(0, Request::Write(Cluster::write_of(key, Some(format!("the text of {key}").into())))));
+}
+
+fn set_a_rule_after_a_leap_has_dated(key: &str, other_keys: usize, then: impl Fn(&mut Cluster)) {
     tell(Shape::default(), |cluster| {
         (0..other_keys).for_each(|number| _ = version(cluster.put(0, &format!("front-{number}"), 10)));
         cluster.start_servers();
         cluster.sleep(secs(5));
         set_clocks(cluster, DAY_MS);
         cluster.sleep(secs(2));
-        version(cluster.put(0, key, 10));
+        put_text(cluster, key);
         set_clocks(cluster, 0);
         cluster.sleep(secs(5));
         assert_eq!(cluster.http(0, None, http::Request::put("/v1/rules/front-"), r#"{"expire":"1h"}"#).0, 200);
-        version(cluster.put(0, "front-later", 10));
-        let [exact, dated] = expiries_in_copies(cluster, "front-later");
-        assert!(exact.is_some(), "its exact copy never expires");
+        put_text(cluster, "front-later");
+        assert!(expiries_in_copies(cluster, "front-later")[0].is_some(), "its exact copy never expires");
         assert_eq!(expiries_in_copies(cluster, key), [None; 2]);
-        assert!(dated.is_some() || !needs_dates, "it never expires by its date");
+        then(cluster);
         cluster.stop_servers();
     });
 }
 
+fn assert_expires_by_its_date(cluster: &mut Cluster) {
+    assert!(expiries_in_copies(cluster, "front-later")[1].is_some(), "it never expires by its date");
+}
+
 #[test]
 fn a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix() {
-    set_a_rule_after_a_leap_has_dated("other", 1100, true);
+    set_a_rule_after_a_leap_has_dated("other", 1100, assert_expires_by_its_date);
 }
 
 #[test]
 fn a_rule_holds_in_copies_though_a_leap_has_dated_one_of_its_own_keys() {
-    set_a_rule_after_a_leap_has_dated("front-earlier", 0, false);
+    set_a_rule_after_a_leap_has_dated("front-earlier", 0, |_| {});
 }
 
-/// An open bug: see `journal/bugs/rule-dated-ahead-after-a-leap.md`.
+/// It stands in for the other cluster itself, once it has lost the rule and the values.
+#[test]
+fn a_rule_holds_among_another_cluster_s_rules_though_a_leap_has_dated_one_of_its_own_keys() {
+    set_a_rule_after_a_leap_has_dated("front-earlier", 0, |cluster| {
+        let mut send = |head, body: String| {
+            let (status, text) = cluster.http(0, None, head, body.leak());
+            assert!(status < 300, "{status} {text}");
+            text
+        };
+        let registries = send(http::Request::get("/v1/registries"), String::new());
+        let scan = send(http::Request::get("/v1/scan?prefix=front-&values=true&attributes=true"), String::new());
+        send(http::Request::delete("/v1/rules/front-"), String::new());
+        send(http::Request::put("/v1/rules/own-"), r#"{"expire":"1h"}"#.into());
+        send(http::Request::put("/v1/registries"), format!(r#"{{"registries":{registries}}}"#));
+        for record in scan.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok()) {
+            let [Some(key), Some(modified), since] = ["key", "modified", "rule_since"].map(|it| record[it].as_str())
+            else {
+                continue;
+            };
+            let put = http::Request::put(format!("/v1/kv/{key}")).header("oncekv-restore", "true");
+            let put = since.into_iter().fold(put, |put, since| put.header("oncekv-rule-since", since));
+            send(put.header("oncekv-modified", modified), "restored".into());
+        }
+        send(http::Request::put("/v1/kv/front-new"), "new".into());
+        let expires =
+            ["front-earlier", "front-later", "front-new"].map(|key| expiries_in_copies(cluster, key)[0].is_some());
+        assert_eq!(expires, [false, true, true]);
+    });
+}
+
+/// A limit: see "A rule that a leap has dated, where only dates are known" in `journal/limits.md`.
 #[test]
 #[should_panic(expected = "it never expires by its date")]
-fn a_rule_holds_among_another_cluster_s_rules_though_a_leap_has_dated_one_of_its_own_keys() {
-    set_a_rule_after_a_leap_has_dated("front-earlier", 0, true);
+fn a_rule_holds_for_an_archive_from_before_format_7_though_a_leap_has_dated_one_of_its_own_keys() {
+    set_a_rule_after_a_leap_has_dated("front-earlier", 0, assert_expires_by_its_date);
 }
 
 #[test]

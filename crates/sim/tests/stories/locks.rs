@@ -48,7 +48,7 @@ fn a_copy_refuses_every_change_but_gives_a_repeat_its_first_answer() {
 fn a_copy_expires_and_erases_nothing_under_any_leader_until_it_is_unlocked() {
     tell(Shape::default(), |cluster| {
         let history = Some(History { every_s: None, for_s: Some(10) });
-        let expire = Some(Expire { after_s: 10, since_unix_ms: 0, since_serial: None });
+        let expire = Some(Expire::new(10, 0));
         let rules = PrefixRules { rule: Some(Rule { history, expire }), ..PrefixRules::default() };
         cluster.set_rules(&[("front-", rules.clone())]);
         (0..2).for_each(|_| _ = version(cluster.put(0, "front-ruled", 100)));

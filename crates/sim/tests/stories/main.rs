@@ -85,6 +85,16 @@ fn in_oldest_format(mut shape: Shape) -> Shape {
     shape
 }
 
+/// For a cluster in the oldest format. That keeps a date which lies ahead, and the newest must deal with it.
+fn put_ahead_and_upgrade(cluster: &mut Cluster, key: &str, date: std::time::SystemTime) {
+    let (url, date) = (format!("/v1/kv/{key}"), humantime::format_rfc3339_millis(date).to_string());
+    assert_eq!(cluster.http(0, None, http::Request::put(url).header("oncekv-modified", &date), "given").0, 200);
+    cluster.nodes().for_each(|node| cluster.upgrade(node));
+    cluster.finish_upgrade();
+    let Ok(oncekv_service::Response::Found { item, .. }) = cluster.get(0, key) else { panic!("it has just been put") };
+    assert!(item.modified_unix_ms > cluster.unix_ms() + 5000, "{date} has nearly come");
+}
+
 /// For a promise that an earlier format may keep in another way.
 fn tell_in_every_format(shape: Shape, story: impl Fn(&mut Cluster)) {
     tell(in_oldest_format(shape.clone()), &story);

@@ -84,14 +84,14 @@ fn a_rule_with_a_period_keeps_the_last_value_of_each_and_any_that_is_deleted() {
 #[test]
 fn a_period_s_last_value_is_kept_though_its_date_is_in_the_next() {
     for inherits in [false, true] {
-        tell(Shape::default(), |cluster| {
+        tell(crate::in_oldest_format(Shape::default()), |cluster| {
             let rule = Rule { history: Some(History { every_s: Some(20), for_s: None }), expire: None };
             cluster.set_rules(&[("front-", PrefixRules { rule: Some(rule), ..PrefixRules::default() })]);
             cluster.start_servers();
             cluster.sleep(ms(30_000 - cluster.unix_ms() % 20_000));
-            let ahead = humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + ms(cluster.unix_ms() + 15_500));
+            let ahead = std::time::UNIX_EPOCH + ms(cluster.unix_ms() + 15_500);
             let put = || http::Request::put("/v1/kv/front-a");
-            assert_eq!(cluster.http(0, None, put().header("oncekv-modified", ahead.to_string()), "given").0, 200);
+            crate::put_ahead_and_upgrade(cluster, "front-a", ahead);
             if inherits {
                 for text in ["one", "two", "inherited"] {
                     assert_eq!(cluster.http(0, None, put(), text).0, 200);

@@ -448,6 +448,13 @@ fn a_key_between_two_sites() {
 }
 
 #[test]
+fn a_given_date_beside_that_of_a_rule() {
+    let mut golden = Golden::default();
+    golden.record(oncekv_types::GivenDate { rule_since: 9.try_into().ok(), ..oncekv_types::GivenDate::shared(5) });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn a_put_that_tells_if_it_is_kept() {
     let mut golden = Golden::default();
     golden.record(oncekv_types::ReceiptOptions { tells_if_kept: true, ..Default::default() });

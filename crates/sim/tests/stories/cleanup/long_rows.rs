@@ -443,7 +443,7 @@ fn expiry_frees_a_cluster_that_has_no_room_for_markers() {
     for sizes in [vec![], vec![4, 4, 1], vec![1, 4, 4]] {
         tell(Shape { sizes, ..shape() }, |cluster| {
             let history = Some(History { every_s: None, for_s: Some(10) });
-            let expire = Some(Expire { after_s: 90, since_unix_ms: 0, since_serial: None });
+            let expire = Some(Expire::new(90, 0));
             fill_disks_with_markers(
                 cluster,
                 PrefixRules { rule: Some(Rule { history, expire }), ..PrefixRules::default() },

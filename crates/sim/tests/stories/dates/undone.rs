@@ -195,18 +195,30 @@ fn an_undone_date_that_is_ahead_of_the_clocks_does_not_hold_for_the_value_before
     assert_fails(cluster, lost);
 }
 
-/// A known issue: see `journal/bugs/date-passes-after-recover.md`.
 #[test]
-#[should_panic(expected = "a read passes")]
 fn an_undone_date_that_a_client_gave_ahead_does_not_hold_for_the_value_before() {
-    let cluster = &mut put_long_ago();
-    let images = Vec::from_iter(cluster.nodes().map(|node| cluster.image(node)));
-    let (ahead, mut put) = (second(&read(cluster, 0)) + 86_400, cluster.write("k", Some(100)));
-    let Change::Put { modified_unix_ms, .. } = &mut put.change else { unreachable!() };
-    *modified_unix_ms = Some(oncekv_types::GivenDate::new(ahead * 1000));
-    version(cluster.call(0, Request::Write(put)));
-    go_back_to(cluster, images);
-    assert_fails(cluster, ahead);
+    for (ahead_s, is_recovered) in [60, 86_400].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let cluster = &mut put_long_ago();
+        let (kept, images) = (read(cluster, 0), Vec::from_iter(cluster.nodes().map(|node| cluster.image(node))));
+        let mut put = cluster.write("k", Some(100));
+        let Change::Put { modified_unix_ms, .. } = &mut put.change else { unreachable!() };
+        *modified_unix_ms = Some(oncekv_types::GivenDate::new(cluster.unix_ms() + 1000 * ahead_s));
+        version(cluster.call(0, Request::Write(put)));
+        let given = second(&read(cluster, 0));
+        // It would inherit a date that is less than 15 minutes ahead.
+        version(cluster.put(0, "k", 100));
+        let next = second(&read(cluster, 0));
+        if is_recovered {
+            cluster.nodes().for_each(|node| cluster.cut_power(node));
+            cluster.swap_disk(0, images.into_iter().next());
+            cluster.start(0);
+            recover_on_n0_alone(cluster);
+        } else {
+            go_back_to(cluster, images);
+        }
+        assert_eq!(read(cluster, 0).version, kept.version);
+        [given, next].into_iter().for_each(|lost| assert_fails(cluster, lost));
+    }
 }
 
 #[test]

@@ -148,7 +148,7 @@ fn a_range_that_an_earlier_release_recovered_expires_its_keys() {
 #[test]
 fn a_rule_that_a_recovery_brings_back_expires_nothing_until_it_is_confirmed() {
     let cluster = &mut healthy(uncached());
-    let rule = Rule { expire: Some(Expire { after_s: 40, since_unix_ms: 0, since_serial: None }), ..Rule::default() };
+    let rule = Rule { expire: Some(Expire::new(40, 0)), ..Rule::default() };
     cluster.set_rules(&[("upload", PrefixRules { rule: Some(rule), ..PrefixRules::default() })]);
     let stored = version(cluster.put(0, "upload", 3000));
     put_expiring(cluster, "brief");
