@@ -13,21 +13,25 @@ use crate::{
 };
 use oncekv_types::{DriveProblem, DriveState, Moment, Value};
 use smallvec::smallvec;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// A checkpoint sets so many files' counts aside. A start skips them, so a late write finds no file of its name.
 const FILES_AHEAD: u32 = 4;
 
+const LONGEST_START: Duration = Duration::from_secs(10);
+
 /// What may be removed from the drives.
+///
+/// A file that the accounts don't know is usually dead. But this flash may be an old copy, and the current one may point at it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Removal {
     /// The index may have lost items, whose blobs any file may hold.
     Nothing,
-    /// Files that the accounts have seen become empty.
+    /// Files that the accounts have seen become empty, unless their drive is ahead of the flash.
     Emptied,
-    /// Those that they don't know too, since the node lacks nothing. But none on a drive that is ahead of the flash.
+    /// Unknown ones too, with the same exception: room is getting short, and the node lacks nothing.
     Unknown,
-    /// The room is needed, or a purge has been asked for.
+    /// Even there: no blob can leave a full flash, or the node lacks nothing and is being purged.
     All,
 }
 
@@ -68,6 +72,8 @@ pub struct Account {
     /// Files that no account lists, with their lengths.
     pub(super) unknown: BTreeMap<FileId, u64>,
     unknown_bytes: u64,
+    /// Once one may go they all do, so that the drive gets its share of the writes.
+    drops_unknown: bool,
     pub(super) purge: Option<Purge>,
     pub(super) erasing_steps: u64,
     pub(super) written_bytes_total: u64,
@@ -92,6 +98,7 @@ impl Account {
             open: [None; 2],
             unknown: BTreeMap::new(),
             unknown_bytes: 0,
+            drops_unknown: false,
             purge: None,
             erasing_steps: 0,
             written_bytes_total: 0,
@@ -112,8 +119,8 @@ impl Account {
     }
 
     /// Whether it is about to be up, for all that is known.
-    pub fn is_starting(&self) -> bool {
-        !self.is_compared && (self.mount.is_some() || self.problem == DriveProblem::Starting)
+    pub fn is_starting(&self, now: Moment) -> bool {
+        !self.is_compared && self.problem == DriveProblem::Starting && now - self.away_since < LONGEST_START
     }
 
     pub fn takes_blobs(&self) -> bool {
@@ -235,20 +242,27 @@ impl Account {
         {
             cx.request_checkpoint();
         }
-        // A label follows the checkpoint. Or a crash would leave a drive that looks foreign, or ahead.
+        if removal == Removal::All {
+            self.known.is_ahead = false;
+        }
+        self.drops_unknown |= removal >= Removal::Unknown && !self.known.is_ahead;
+        // A label follows the checkpoint. Or a crash would leave a drive that looks foreign, or purged by another.
         let (owner, purges) = (Owner { folder, number: self.known.number }, self.saved.as_ref().map(|it| it.purges));
         let label = Label { owner: Some(owner), purges: mount.label.purges.max(purges.unwrap_or(0)), ..mount.label };
-        let errand = if label != mount.label && !self.is_leaving {
-            self.saved.is_some().then_some((Errand::Label(label), DriveJob::SetLabel(label)))
+        let set_label = self.saved.is_some().then_some((Errand::Label(label), DriveJob::SetLabel(label)));
+        let errand = if label.owner != mount.label.owner && !self.is_leaving {
+            set_label
         } else if self.needs_listing {
             self.append.is_none().then_some((Errand::List, DriveJob::List))
-        } else if let Some(file) = self.next_to_remove(removal, &cx.space.cold) {
+        } else if self.is_leaving || removal == Removal::Nothing {
+            None
+        } else if let Some(file) = self.next_to_remove(&cx.space.cold) {
             self.open.iter_mut().for_each(|open| _ = open.take_if(|id| FileId::Segment(*id) == file));
             Some((Errand::Remove(file), DriveJob::Remove(file)))
+        } else if label != mount.label {
+            set_label
         } else {
-            if removal > Removal::Nothing && self.go_on_purging(mount, cx) {
-                self.errand = Some((mount.id, Errand::Purge));
-            }
+            self.errand = self.go_on_purging(mount, cx).then_some((mount.id, Errand::Purge));
             None
         };
         if let Some((errand, job)) = errand {
@@ -257,15 +271,11 @@ impl Account {
         }
     }
 
-    fn next_to_remove(&self, removal: Removal, files: &ColdFiles) -> Option<FileId> {
+    fn next_to_remove(&self, files: &ColdFiles) -> Option<FileId> {
         let is_appended_to = |id: &SegmentId| self.append.as_ref().is_some_and(|it| it.extent.segment == *id);
         let emptied = files.on(self.known.number).and_then(Segments::emptied).filter(|id| !is_appended_to(id));
-        match removal {
-            _ if self.is_leaving || (self.known.is_ahead && removal < Removal::All) => None,
-            Removal::Nothing => None,
-            Removal::Emptied => emptied.map(FileId::Segment),
-            Removal::Unknown | Removal::All => emptied.map(FileId::Segment).or(self.unknown.keys().next().copied()),
-        }
+        let unknown = self.unknown.keys().next().copied().filter(|_| self.drops_unknown);
+        emptied.map(FileId::Segment).or(unknown).filter(|_| !self.known.is_ahead)
     }
 
     /// Returns whether blobs have become unreadable that were not. It fails only if the index can't be read.
@@ -290,7 +300,6 @@ impl Account {
                 let unknown_bytes = self.unknown.remove(&file).unwrap_or(0);
                 self.unknown_bytes -= unknown_bytes;
                 mount.free_bytes += unknown_bytes + known.map_or(0, |(_, backed)| u64::from(backed));
-                self.known.is_ahead &= !self.unknown.is_empty();
             }
         }
         Ok(false)
@@ -319,7 +328,7 @@ impl Account {
         }
         lengths.values_mut().for_each(|bytes| *bytes = bytes.next_multiple_of(BLOCK_BYTES));
         (self.unknown_bytes, self.unknown) = (lengths.values().sum(), lengths);
-        self.known.is_ahead &= !self.unknown.is_empty();
+        self.drops_unknown = false;
         if is_new_mount {
             let (path, unknown) = (&self.known.path, self.unknown.len());
             tracing::info!(path, unknown, "a drive is up");

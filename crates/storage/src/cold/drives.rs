@@ -58,6 +58,11 @@ impl DriveRoom {
         self.free_bytes.saturating_sub(self.unit_bytes / 2 * 3).min(self.spare_bytes.max(0) as u64)
     }
 
+    /// Whether hardly any space is free for those, though live blobs don't fill them.
+    pub fn is_exhausted(&self) -> bool {
+        self.spare_bytes > 0 && self.free_bytes < self.unit_bytes * 2
+    }
+
     /// Whether under a twentieth is free.
     pub fn is_short(&self) -> bool {
         self.free_bytes < self.unit_bytes / 5 * 16
@@ -225,8 +230,8 @@ impl Drives {
         }
     }
 
-    pub fn are_starting(&self) -> bool {
-        self.accounts.iter().any(Account::is_starting)
+    pub fn are_starting(&self, now: Moment) -> bool {
+        self.accounts.iter().any(|drive| drive.is_starting(now))
     }
 
     pub fn room(&self, files: &ColdFiles, settings: &ColdSettings) -> DriveRoom {

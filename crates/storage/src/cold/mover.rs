@@ -82,11 +82,11 @@ pub struct Mover {
 }
 
 impl Mover {
-    pub fn wants_to_leave_flash(&self) -> bool {
-        self.is_sweeping || self.is_hurrying
+    pub fn is_hurrying(&self) -> bool {
+        self.is_hurrying
     }
 
-    /// Whether blobs are leaving it just now.
+    /// Whether blobs are leaving the flash just now.
     pub fn is_leaving_flash(&self) -> bool {
         self.queues[Origin::Flash as usize].moving_bytes > 0
     }
@@ -119,7 +119,7 @@ impl Mover {
         if !self.is_sweeping {
             self.sweep.cursor = None;
         }
-        if !self.wants_to_leave_flash() {
+        if !self.is_sweeping && !self.is_hurrying {
             return;
         }
         let room = drives.room(&cx.space.cold, settings);

@@ -44,7 +44,7 @@ impl Account {
             () if self.state() == oncekv_types::DriveState::Lost => Some("is lost, and has yet to be replaced"),
             () if self.state() == oncekv_types::DriveState::Away => Some("is away"),
             () if self.is_doubted => Some("is still being checked"),
-            () if removal < Removal::All && !self.unknown.is_empty() => {
+            () if removal < Removal::All && (self.known.is_ahead || !self.unknown.is_empty()) => {
                 Some("has files that are kept until the node lacks no value")
             }
             () => None,
@@ -63,7 +63,9 @@ impl Account {
 
     /// Returns whether it has begun a job.
     pub(super) fn go_on_purging(&mut self, mount: Mount, cx: &mut Context) -> bool {
-        let Some(purge) = self.purge.as_mut().filter(|_| !self.is_doubted && !self.is_leaving) else { return false };
+        let Some(purge) = self.purge.as_mut().filter(|_| !self.is_doubted && !self.known.is_ahead) else {
+            return false;
+        };
         let (number, files) = (self.known.number, cx.space.cold.on_mut(self.known.number));
         let task = Task::Cold(ColdTask::Errand(number));
         let suspects =

@@ -73,7 +73,7 @@ impl Store {
         if drives.is_empty() || self.is_mending() {
             return 0;
         }
-        let spare_bytes = match drives.are_starting() {
+        let spare_bytes = match drives.are_starting(self.now) {
             true => self.drive_spare_bytes(),
             false => drives.room(&self.space.cold, &self.settings.cold).spare_bytes.max(0) as u64,
         };
@@ -83,7 +83,7 @@ impl Store {
     pub(super) fn is_moving_to_drives(&self) -> bool {
         let (mover, drives) = (&self.cold.mover, &self.cold.drives);
         mover.is_moving()
-            || drives.are_starting()
+            || drives.are_starting(self.now)
             || mover.progress_at.is_some_and(|at| self.now - at <= self.settings.stall_after)
     }
 
@@ -129,19 +129,21 @@ impl Store {
         }
     }
 
+    /// Whether the flash is full, and the drives have no free space for its blobs.
     fn needs_drives_room(&self) -> bool {
-        self.cold.mover.wants_to_leave_flash()
-            && self.cold.drives.room(&self.space.cold, &self.settings.cold).is_short()
+        self.cold.mover.is_hurrying() && self.cold.drives.room(&self.space.cold, &self.settings.cold).is_exhausted()
     }
 
     pub(super) fn removal(&self, is_purging: bool) -> Removal {
-        let is_whole = !self.lost_batches && !self.lacks_values();
         match () {
             () if !self.is_tidy || self.is_mending() || self.keeps_unlisted() || !self.loss.is_empty() => {
                 Removal::Nothing
             }
-            () if (is_whole && is_purging) || self.needs_drives_room() => Removal::All,
-            () if is_whole => Removal::Unknown,
+            () if self.lost_batches => Removal::Emptied,
+            () if self.needs_drives_room() => Removal::All,
+            () if self.lacks_values() => Removal::Emptied,
+            () if is_purging => Removal::All,
+            () if self.cold.drives.room(&self.space.cold, &self.settings.cold).is_short() => Removal::Unknown,
             () => Removal::Emptied,
         }
     }

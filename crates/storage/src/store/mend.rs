@@ -48,7 +48,7 @@ impl Store {
             Stage::Compare if self.index_awaits_merge() || self.is_behind() => return Ok(Some(stage)),
             Stage::Compare if !self.rewrites.copied.is_empty() => return Ok(Some(stage)),
             // A stray that can't be read is given up.
-            Stage::Compare if self.cold.drives.are_starting() => return Ok(Some(stage)),
+            Stage::Compare if self.cold.drives.are_starting(self.now) => return Ok(Some(stage)),
             Stage::Compare => self.compare()?,
             Stage::Copy(blobs) => match self.room(self.bytes_for(&blobs)) {
                 Room::Now => {

@@ -255,7 +255,6 @@ fn a_lost_drive_is_repaired_and_is_emptied_if_it_returns() {
     let unreadable = node.unreadable();
     assert_eq!(node.repair(), unreadable);
     assert_eq!(node.states(), [DriveState::Up, DriveState::Lost, DriveState::Up]);
-    node.restart();
     node.bays(|bays| bays.mount("/b", platter));
     node.wait(1);
     assert_eq!((node.states(), node.bays(|bays| bays.at("/b").files.len())), (vec![DriveState::Up; 3], 0));
@@ -344,17 +343,20 @@ fn no_drive_is_taken_before_format_7() {
 
 #[test]
 fn an_old_flash_removes_no_file_that_the_current_one_needs() {
-    let mut node = Node::loaded();
-    node.rig.checkpoint();
-    let old = node.rig.disk.image().clone();
-    node.put(400..900);
-    node.rig.checkpoint();
-    let current = node.swap_flash(old);
-    node.delete(0..400);
-    node.put(1000..1200);
-    node.wait(30);
-    node.swap_flash(current);
-    assert_eq!((node.blobs().len(), node.unreadable()), (900, 0));
+    // Only the longer time shows in the files' numbers.
+    for (keys, deleted) in [(900, 400), (440, 0)] {
+        let mut node = Node::loaded();
+        node.rig.checkpoint();
+        let old = node.rig.disk.image().clone();
+        node.put(400..keys);
+        node.rig.checkpoint();
+        let current = node.swap_flash(old);
+        node.delete(0..deleted);
+        node.put(1000..1200);
+        node.wait(30);
+        node.swap_flash(current);
+        assert_eq!((node.blobs().len(), node.unreadable()), (keys, 0));
+    }
 }
 
 #[test]
@@ -366,6 +368,20 @@ fn an_old_flash_takes_the_room_of_later_files_once_it_needs_that() {
     node.swap_flash(old);
     node.put(400..1200);
     node.rig.assert_all_readable();
+}
+
+#[test]
+fn a_flash_that_is_known_to_be_old_refuses_puts_rather_than_take_that_room() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    let old = node.rig.disk.image().clone();
+    node.put(400..1200);
+    node.rig.checkpoint();
+    let current = node.swap_flash(old);
+    node.rig.store.note_lost_batches();
+    assert!((400..1200).any(|number| !node.try_put(number, VALUE_BYTES)));
+    node.swap_flash(current);
+    assert_eq!((node.blobs().len(), node.unreadable()), (1200, 0));
 }
 
 #[test]
