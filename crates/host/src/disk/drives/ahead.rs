@@ -5,7 +5,7 @@
 //! still see what the device has.
 
 use bytes::Bytes;
-use oncekv_storage::disk::{FileId, Region};
+use oncekv_storage::disk::{BLOCK_BYTES, FileId, Region};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -14,6 +14,7 @@ use std::{
 /// How far a scan's second read of a file goes on. Each later one goes twice as far, up to the most.
 const FIRST_BYTES: u64 = 1 << 20;
 const MOST_BYTES: u64 = 4 << 20;
+const LEAST_BYTES: u64 = 256 << 10;
 /// A read still goes on from the last if it skips this much, as it does dead values. Passing over them is quicker than a seek.
 const GAP_BYTES: u64 = 512 << 10;
 const MOST_STREAMS: usize = 1024;
@@ -62,9 +63,9 @@ impl Ahead {
     /// How far a stream's next read of the device should go. With many streams each gets less, or they would push
     /// each other's bytes out.
     pub fn next_reach_bytes(&self, stream: &Stream) -> u64 {
-        let free_bytes = self.limit_bytes.saturating_sub(self.held_bytes);
-        let wanted_bytes = (2 * stream.reach_bytes).clamp(FIRST_BYTES, MOST_BYTES);
-        if wanted_bytes <= free_bytes / 4 { wanted_bytes } else { FIRST_BYTES }
+        let streams = 1 + self.streams.iter().filter(|other| !other.bytes.is_empty()).count() as u64;
+        let share_bytes = (self.limit_bytes / 2 / streams).max(LEAST_BYTES) / BLOCK_BYTES * BLOCK_BYTES;
+        (2 * stream.reach_bytes).clamp(FIRST_BYTES, MOST_BYTES).min(share_bytes)
     }
 
     pub fn put(&mut self, stream: Stream) {

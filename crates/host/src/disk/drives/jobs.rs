@@ -50,7 +50,7 @@ impl Device {
             queue: Queue::default(),
             label: label.into(),
             space: space.into(),
-            ahead: Ahead::new((space.capacity_bytes / 64).clamp(8 << 20, 64 << 20)).into(),
+            ahead: Ahead::new((space.capacity_bytes / 16).clamp(8 << 20, 64 << 20)).into(),
             labelling: Mutex::default(),
             is_ours: false.into(),
             has_moved: false.into(),
@@ -238,6 +238,9 @@ impl Device {
         if self.queue.operate(|| handle.metadata())?.len() != offset_bytes {
             return Err(io::Error::other("it is not as long as it was left"));
         }
+        // Asked for a piece at a time, ext4 fills its small holes, and an aged drive then seeks every MiB or two.
+        let reserve = || Ok(fallocate(&handle, FallocateFlags::KEEP_SIZE, offset_bytes, len_bytes)?);
+        self.queue.operate(|| patiently(reserve))?;
         let mut buffer = self.buffers.take(PIECE_BYTES);
         for start in (0..len_bytes as usize).step_by(PIECE_BYTES) {
             let piece = &mut buffer.as_mut()[..PIECE_BYTES.min(len_bytes as usize - start)];
