@@ -2,7 +2,7 @@
 
 use crate::output::{bytes, printable, table};
 use oncekv_service::{ClusterStatus, NodeStatus};
-use oncekv_types::{DriveMetrics, DriveProblem, DriveState, Format};
+use oncekv_types::{DriveMetrics, DriveProblem, DriveState};
 
 /// With more drives than this in the cluster, the table adds up each node's sound ones.
 const MOST_ROWS: usize = 36;
@@ -17,9 +17,6 @@ pub fn finding(node: &NodeStatus, drive: &DriveMetrics) -> Option<(String, Optio
             return Some((problem, Some(format!("leave {path} mounted on {name} until it is no longer listed"))));
         }
         None => return None,
-        Some(DriveProblem::Starting) if node.metrics.formats.active < Format::SEVENTH => {
-            ("it waits for the upgrade to be finished".into(), None)
-        }
         Some(DriveProblem::Starting) => ("the node has yet to check it".into(), None),
         Some(DriveProblem::Unlabelled) => {
             ("nothing with a label is mounted there".into(), Some(format!("mount it; if it is new, then {init}`")))

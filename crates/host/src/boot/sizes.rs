@@ -39,3 +39,23 @@ impl DriveRoom {
         settings.storage.cache_bytes += (self.bytes / 1024).min(self.drives * (64 << 20));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_record_keeps_its_bytes() {
+        assert_eq!(oncekv_types::format::encode(&DriveRoom { drives: 1, bytes: 2 })[..], [0x82, 1, 2]);
+    }
+
+    #[test]
+    fn ranges_and_caches_follow_the_drives_and_reserves_the_flash() {
+        let (flash, room) = (Settings::new(Default::default(), 1 << 40), DriveRoom { drives: 12, bytes: 240 << 40 });
+        let mut settings = flash.clone();
+        room.enlarge(&mut settings);
+        assert_eq!([settings.range_max_bytes, room.index_cache_bytes()], [128 << 30, 1 << 30]);
+        assert_eq!(settings.storage.cache_bytes, flash.storage.cache_bytes + (768 << 20));
+        assert_eq!(settings.storage.checkpoint_dead_bytes, flash.storage.checkpoint_dead_bytes);
+    }
+}

@@ -184,3 +184,17 @@ fn leads_to(path: &Path, handle: &File) -> io::Result<bool> {
     let inode = |metadata: Metadata| (metadata.dev(), metadata.ino());
     Ok(if_present(patiently(|| fs::metadata(path)))?.map(inode) == Some(inode(handle.metadata()?)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_label_begins_with_its_format_and_a_later_one_is_refused() {
+        let mut bytes = encode(&Label::blank(9));
+        assert_eq!(bytes, [7, 0x83, 9, 0xf6, 0]);
+        assert_eq!(decode(&bytes).unwrap(), Label::blank(9));
+        bytes[0] = 23;
+        assert!(decode(&bytes).unwrap_err().to_string().contains("format 23"));
+    }
+}

@@ -1,9 +1,15 @@
 //! Labels a drive, for `oncekv init --drive`. Its node may be running, and takes it within seconds.
 
 use super::folder::{DriveFolder, cold_file};
-use crate::{Config, disk, errors::retry_while, files::sync_folder};
+use crate::{
+    Config,
+    disk::{self, StoppedDisk},
+    errors::retry_while,
+    files::sync_folder,
+    folder::{lock, read_identity},
+};
 use anyhow::{Context, Result, bail, ensure};
-use oncekv_storage::disk::Label;
+use oncekv_storage::{disk::Label, owns_drive};
 use std::{
     fs::DirBuilder,
     io::{self, ErrorKind},
@@ -43,6 +49,11 @@ pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {
         Some(Some(_)) => ensure!(erase, "{shown} is a node's drive already; {advice}"),
         _ => ensure!(erase || names.is_empty(), "{shown} holds values, but no label says whose; {advice}"),
     }
+    ensure!(
+        !label.map_or(Ok(false), |label| is_needed(config, &label))?,
+        "{shown} is one of {}'s drives, and may hold a value's last copy; to empty it, take it off the list",
+        config.name
+    );
     disk::check_writes_in_place(path)?;
     disk::check_requirements(path)?;
     // The new label comes last, so that it never stands beside another's files.
@@ -53,4 +64,12 @@ pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {
     };
     write().with_context(|| format!("cannot write to {shown}"))?;
     Ok(true)
+}
+
+/// By a stopped node. A running one has locked each drive that it can use.
+fn is_needed(config: &Config, label: &Label) -> Result<bool> {
+    let Some(identity) = read_identity(&config.dir)?.filter(|it| it.charter.is_some()) else { return Ok(false) };
+    let Ok(_lock) = lock(&config.dir) else { return Ok(false) };
+    let owns = StoppedDisk::open(&config.dir, identity.disk).and_then(|disk| owns_drive(&disk, label));
+    owns.with_context(|| format!("cannot tell which drives {} has", config.dir.display()))
 }
