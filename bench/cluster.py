@@ -63,8 +63,8 @@ class Cluster(ExitStack):
             others = [line for line in path.read_text().splitlines(keepends=True) if not line.startswith("zone ")]
             path.write_text("".join([f'zone = "z{n % zones}"\n', *others]))
 
-    def run_dev(self, nodes: int, setting: tuple[str, ...]) -> subprocess.Popen[str]:
-        settings = [f"--set={it}" for it in (*setting, *self.options.set)]
+    def run_dev(self, nodes: int, setting: tuple[str, ...], drives: int = 0) -> subprocess.Popen[str]:
+        settings = [f"--set={it}" for it in (*setting, *self.options.set)] + [f"--drives={drives}"] * (drives > 0)
         dev = self.spawn("dev", f"--nodes={nodes}", f"--dir={self.dir}", f"--port={self.options.port}", *settings)
         if not dev.stdout or not dev.stdout.readline().startswith("ready"):
             raise RuntimeError("the cluster did not start")
@@ -74,9 +74,9 @@ class Cluster(ExitStack):
         self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="oncekv-", dir="/dev/shm")))
         self.launch(nodes, (f"storage.capacity={int(self.options.disk_gib * 1024)}MiB",))
 
-    def launch(self, nodes: int, setting: tuple[str, ...]) -> None:
+    def launch(self, nodes: int, setting: tuple[str, ...], drives: int = 0) -> None:
         limits = [self.enter_context(memory_limit(gib)) for gib in [self.options.memory_gib] * nodes if gib]
-        self.run_dev(nodes, setting)
+        self.run_dev(nodes, setting, drives)
         self.endpoint = ",".join(f"http://127.0.0.1:{self.options.port + n}" for n in range(nodes))
         self.pids = [int((self.dir / f"n{n + 1}.pid").read_text()) for n in range(nodes)]
         for limit, pid in zip(limits, self.pids, strict=False):
