@@ -59,6 +59,16 @@ groups:
         expr: increase(oncekv_damaged_values_total[1h]) > 0 or max_over_time(oncekv_disk_stalled[10m]) == 1
         labels: { severity: ticket }
         annotations: { summary: "The disk of {{ $labels.instance }} has damaged values, or has stalled" }
+      - alert: OncekvDriveDown
+        expr: max by (instance, drive) (oncekv_drive_state{state!="up"}) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The drive {{ $labels.drive }} of {{ $labels.instance }} is away or lost" }
+      - alert: OncekvDriveBusy
+        expr: rate(oncekv_drive_busy_seconds_total[10m]) > 0.9
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "The drive {{ $labels.drive }} of {{ $labels.instance }} has had no rest for an hour" }
       - alert: OncekvPutsSlow
         expr: >
           histogram_quantile(0.99,

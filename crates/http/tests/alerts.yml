@@ -45,3 +45,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, node: kv1 }
             exp_annotations: { summary: "The certificate of kv1 has ended, or will within 3 days" }
+  - name: a drive that goes from away to lost keeps its one ticket
+    interval: 1m
+    input_series:
+      - { series: 'oncekv_drive_state{instance="kv1", drive="/hdd/1", state="up"}', values: 1x10 }
+      - { series: 'oncekv_drive_state{instance="kv1", drive="/hdd/2", state="away"}', values: 1x3 0x6 }
+      - { series: 'oncekv_drive_state{instance="kv1", drive="/hdd/2", state="lost"}', values: 0x3 1x6 }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: OncekvDriveDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: kv1, drive: /hdd/2 }
+            exp_annotations: { summary: The drive /hdd/2 of kv1 is away or lost }

@@ -129,8 +129,8 @@ fn status_routes_and_metrics_tell_the_truth() {
 
 #[test]
 fn every_metric_that_an_alert_names_is_served() {
-    // Some describe certificates.
-    let cluster = Cluster::start("--nodes 1 --secure --set tls.clients=false --set auth.required=false");
+    // Some describe certificates, and some drives.
+    let cluster = Cluster::start("--nodes 1 --drives 1 --secure --set tls.clients=false --set auth.required=false");
     let node = cluster.node(1);
     node.put("k", "value");
     Cluster::start("--nodes 1").run(&format!("mirror m/ --once --to http://127.0.0.1:{}", cluster.port)).text();

@@ -16,6 +16,7 @@ mod copied_rules;
 mod damage;
 mod deltas;
 mod dev;
+mod drives;
 mod edits;
 mod encryption;
 mod files;
