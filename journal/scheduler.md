@@ -13,7 +13,7 @@ The figures below are from those two trials, on disks capped at 4 MiB/s and a bu
 | CoDel: once the line has stood, allow 100 ms | Not built. A closed loop of many clients always has a standing line, and would get 429 for ever |
 | **Refuse on arrival what can't be done in time** | Chosen. The line's speed is measured only while it stands *and* moves, so a stall is no overload |
 
-"In time" is three quarters of a caller's timeout, or half of what leaving callers had waited. Otherwise it is 1.5 s, and 1 s from the first refusal on. One value did not do: at 1.5 s a checkpoint's pause
+"In time" is three quarters of a caller's timeout, or half of what leaving callers had waited. Otherwise it is 1.5 s, and 1 s after a refusal. Both shorter times once lasted as long as the overload, which [failed saves](bugs/saturated-cluster-fails-saves.md). One value did not do: at 1.5 s a checkpoint's pause
 made callers that wait 2 s leave, and at 1.2 s a stall of 1.2 s had puts refused. Counting an old line as overloaded sooner, for after a hand-over, changed nothing. Nor did measuring answers in place of beginnings.
 
 The scheduler alone left the surge at 4 saves a second: the queue was in the client's own window, and the node never heard that a caller had left. With both mended, 267 and 271 of 295 a second succeeded during the surge,

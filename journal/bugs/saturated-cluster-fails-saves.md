@@ -1,19 +1,30 @@
-# On saturated disks, saves can wait for seconds, and fail (open)
+# On saturated disks, saves waited for seconds, and failed
 
-**Found by** `bench/run.py documents`, on the reference disks.
+**Found by** `bench/run.py documents`, on the reference disks, in some runs. The median put got quicker, 40 ms for 190, and the p99 was 2 to 3 s for 0.3.
+Some puts got 429 for all of their 10 s. Release 0.6.0 did so too, on a busy machine.
 
-**How it shows.** The rate falls by up to a tenth. The median put gets quicker, 40 ms for 190, and the p99 is 2 to 3 s for 0.3. Some puts get 429. In the runs that were looked at, one node led few ranges or none.
+**How it was traced.** We read each node's metrics once a second, and made faults on 0.6.0.
 
-| Build | Machine | Runs with failed saves |
-|---|---|---|
-| 0.6.0 | Quiet | 0 of 3 |
-| 0.6.0 | Beside compilers and tests | 2 of 3 |
-| Just before the count of [a lagging voter's room](restarted-node-s-room-is-spent-twice.md) | Quiet | 0 of 3 |
-| With that count | Quiet | 1 of 3 |
-| With that, and [the inbox as proof of a stall](stall-goes-unproven.md) | Quiet | 3 of 3 |
-| With neither | Quiet | 2 of 4. One had 77 failures, on a host that was short of CPU. The other had 4, and a p99 of 0.4 s |
-| With neither | Beside compilers and tests | 5 of 7 |
+| Fault | What followed |
+|---|---|
+| A disk stalls for 1 to 3 s | Its node leads nothing, and stays behind for good. No put is refused or slow |
+| A node is stopped for 0.3 to 0.5 s | Hand-overs, and nothing that lasts |
+| A node is stopped for 0.8 s | One leader, not always that one, refuses 100 to 250 puts a second for as long as the load lasts, though its writes wait under 50 ms |
+| The same, 30 s later | Puts of over 1 MiB take 3 s, and a third of the clients wait for one. Other leaders refuse those after 3 s, and saves fail |
 
-**Cause.** Not traced. We guess that a hand-over after a stall sets it off, and that the cluster then stays so. Both changes are undone, which has not ended it. So another change since 0.6.0 may make it likelier too.
+**Causes.** There were two, and the first set off the second.
 
-**Test.** None but the benchmark.
+1. The Rust client leaves a node that is silent for 0.6 s. A leader took those leavers for impatient callers, and cut its line to 250 ms, or 125 ms for a busy range.
+   It kept that "for as long as the overload lasts", and a fixed crowd's overload never ends.
+2. With so short a line, one large put is most of what waits. So large puts counted as [hungry](../rations.md), and got only what small ones left. But each client comes to a large put in
+   the end. They gathered there, and the few that were left filled the disks with small ones.
+
+**Fix.** Leavers count only if more follow half a second after the first, and what they have shown wears off after 10 s (`node/scheduler/patience.rs`). A refusal is forgotten after 2 s.
+A tenant's large writes are not held while they have had less than a third of its bytes. Documents' are an eighth.
+
+**Cost.** A leader learns of impatient callers half a second later, and in a long surge it tries a longer line again. Over a minute of twice the disks' speed, with callers
+that leave after 0.8 s, 98.7 saves of 100 a second succeeded in the simulator, against 99.0. Beside a flood of its own large writes, a tenant's small ones get at most two thirds of the disks.
+
+**Wrong guess.** That the node which led nothing held the others up. It only showed that there had been a hiccup. Two fixes were undone on that suspicion.
+
+**Tests.** The three stories with a `fixed_crowd`, in `overload.rs`. Two fail without the first fix, and the third without the second.

@@ -1,4 +1,4 @@
-//! Remembers how fast each party writes while the disks have room for all.
+//! Remembers how fast each party writes while the disks have room for all, and what it has written lately.
 //!
 //! Once an import has filled the queues, every party has a backlog. What tells the others from it is that they ask for
 //! no more than they did before.
@@ -13,6 +13,8 @@ const FADE: f64 = 0.998;
 /// A party keeps to its habit while it writes no more than this many times its usual rate, over so many ticks.
 const HEADROOM: f64 = 1.5;
 const SAVED_TICKS: f64 = 5.0;
+/// Each tick, so that recent bytes are those of about half a second.
+const RECENT_FADE: f64 = 0.8;
 /// A party that writes less than one part in so many never fills a ration, and is not remembered.
 const LEAST_PART: f64 = 64.0;
 
@@ -22,6 +24,7 @@ struct Habit {
     bytes: f64,
     usual_bytes: f64,
     credit_bytes: f64,
+    recent_bytes: f64,
 }
 
 #[derive(Default)]
@@ -29,7 +32,13 @@ pub struct Habits(FxHashMap<Party, Habit>);
 
 impl Habits {
     pub fn on_begun(&mut self, party: Party, bytes: u64) {
-        self.0.entry(party).or_default().bytes += bytes as f64;
+        let habit = self.0.entry(party).or_default();
+        habit.bytes += bytes as f64;
+        habit.recent_bytes += bytes as f64;
+    }
+
+    pub fn recent_bytes(&self, party: Party) -> f64 {
+        self.0.get(&party).map_or(0.0, |habit| habit.recent_bytes)
     }
 
     pub fn is_kept_by(&self, party: Party) -> bool {
@@ -38,13 +47,14 @@ impl Habits {
 
     pub fn on_tick(&mut self, is_contended: bool) {
         let all_bytes: f64 = self.0.values().map(|habit| habit.bytes.max(habit.usual_bytes)).sum();
-        self.0.retain(|_, Habit { bytes, usual_bytes, credit_bytes }| {
+        self.0.retain(|_, Habit { bytes, usual_bytes, credit_bytes, recent_bytes }| {
             let bytes = std::mem::take(bytes);
             *usual_bytes =
                 if is_contended { *usual_bytes * FADE } else { *usual_bytes + LEARN * (bytes - *usual_bytes) };
             let allowed_bytes = HEADROOM * *usual_bytes;
             *credit_bytes = (*credit_bytes - bytes).clamp(0.0, SAVED_TICKS * allowed_bytes) + allowed_bytes;
-            bytes.max(*usual_bytes) > (all_bytes / LEAST_PART).max(1.0)
+            *recent_bytes *= RECENT_FADE;
+            bytes.max(*usual_bytes).max(*recent_bytes) > (all_bytes / LEAST_PART).max(1.0)
         });
     }
 }

@@ -11,6 +11,7 @@
 mod backlog;
 mod caller;
 mod habits;
+mod patience;
 mod pressure;
 mod rations;
 mod shares;

@@ -4,7 +4,8 @@
 //! its leaders of its disk's virtual queue, and a party may have only its *ration* of that from one leader. A ration
 //! shrinks for as long as its party is *hungry*: it wants more, here or on a peer. So whoever asks for less than there
 //! is goes at once, and those who want it all share the rest equally. A party that keeps to its
-//! [habit](super::habits) is not hungry, whatever its backlog. See `journal/rations.md`.
+//! [habit](super::habits) is not hungry, whatever its backlog. A tenant's large writes are never held to less than a
+//! third of its bytes. See `journal/rations.md`.
 
 use super::{Tenant, habits::Habits};
 use oncekv_types::{Moment, NameHash, NodeId};
@@ -27,6 +28,8 @@ const MOST_HUNGRY_TICKS: f64 = 250.0;
 /// Each tick in which a party has had all that it wanted.
 const FADE: f64 = 0.95;
 const LARGE_BYTES: u64 = 1 << 20;
+/// A tenant's large writes give way only while its small ones have had less than this many times their bytes.
+const SMALL_PER_LARGE: f64 = 2.0;
 /// How long a small write shows that there is someone to leave room for, and how long a disk's speed is remembered.
 const REMEMBERED_FOR: Duration = Duration::from_secs(2);
 /// A shorter queue holds up nobody. It is also the least time between two reports to a leader.
@@ -147,6 +150,13 @@ impl Rations {
         self.small_writers.iter().flatten().any(|&(tenant, at)| now - at < REMEMBERED_FOR && is_other(tenant))
     }
 
+    /// Whether these are large writes that have had less than their part of their tenant's bytes. If those waited, a fixed
+    /// crowd's clients would gather behind them, while the few that were left filled the disks with small ones.
+    fn is_owed_its_part(&self, party: Party) -> bool {
+        let small_bytes = self.habits.recent_bytes(Party { kind: PartyKind::Small, ..party });
+        party.kind == PartyKind::Large && SMALL_PER_LARGE * self.habits.recent_bytes(party) < small_bytes
+    }
+
     /// Whether it may have made the queue. Others that have just had a hitch are hungrier than an import that begins then.
     fn is_suspect(&self, party: Party) -> bool {
         self.largest == Some(party) || self.hungriest.is_none_or(|(hungriest, _)| hungriest == party)
@@ -168,7 +178,7 @@ impl Rations {
 
     /// Whether the party may begin another write to these members.
     pub fn allows(&mut self, party: Party, leader: NodeId, members: impl Iterator<Item = NodeId>, now: Moment) -> bool {
-        if self.queues.is_empty() || !self.has_neighbours(party, now) {
+        if self.queues.is_empty() || !self.has_neighbours(party, now) || self.is_owed_its_part(party) {
             return true;
         }
         let ration = self.ration(party);

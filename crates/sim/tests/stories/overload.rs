@@ -12,11 +12,18 @@ const VALUE_BYTES: usize = 40_000;
 const CAPACITY: u32 = 100;
 const DISK_BYTES_PER_S: u64 = CAPACITY as u64 * 41_500;
 
-/// Callers that send puts through all nodes at a steady rate, whatever the answers.
+/// Callers that send puts.
 #[derive(Default)]
 struct Crowd {
     prefix: &'static str,
+    /// Unless they take all nodes in turn.
+    node: Option<usize>,
+    /// So many a second, whatever the answers.
     rate: u32,
+    /// Or so many callers, each of which sends its next once it has an answer.
+    callers: usize,
+    /// One put in so many has 1 MiB.
+    large_one_in: Option<usize>,
     /// Unless they are the usual.
     value_bytes: Option<usize>,
     urgency: Urgency,
@@ -44,9 +51,11 @@ impl Attempt {
 impl Crowd {
     fn send(&mut self, cluster: &mut Cluster, retries: u32) {
         self.sent += 1;
-        let write = cluster
-            .write(&format!("{}{}", self.prefix, Load::key(self.sent % 500)), self.value_bytes.or(Some(VALUE_BYTES)));
-        let id = cluster.submit_with(self.sent % cluster.machines.len(), Request::Write(write), self.urgency);
+        let large_bytes = self.large_one_in.filter(|&one_in| self.sent.is_multiple_of(one_in)).map(|_| 1 << 20);
+        let size_bytes = large_bytes.or(self.value_bytes).unwrap_or(VALUE_BYTES);
+        let write = cluster.write(&format!("{}{}", self.prefix, Load::key(self.sent % 500)), Some(size_bytes));
+        let node = self.node.unwrap_or(self.sent % cluster.machines.len());
+        let id = cluster.submit_with(node, Request::Write(write), self.urgency);
         self.open.push((id, cluster.now, retries));
     }
 
@@ -64,6 +73,9 @@ impl Crowd {
                 self.send(cluster, retries - 1);
             }
             self.ended.push(attempt);
+        }
+        while self.open.len() < self.callers {
+            self.send(cluster, 0);
         }
     }
 
@@ -136,6 +148,50 @@ fn a_surge_ends_though_callers_give_up_without_warning_and_try_again() {
     for patience in [secs(2), ms(800)] {
         surge(2, Urgency { leaves_after: Some(patience), ..Urgency::default() }, 2);
     }
+}
+
+/// One tenant's callers saturate the disks, before the `upset` and after it. None of their puts may then fail or be slow.
+fn assert_fixed_crowd_recovers(large_one_in: Option<usize>, within: Duration, upset: fn(&mut Cluster, &mut Crowd)) {
+    tell_on_slow_disks(|cluster| {
+        cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(2 * DISK_BYTES_PER_S)));
+        let [leader, ..] = members(cluster, "k");
+        let crowd = &mut Crowd { prefix: "user/", node: Some(leader), callers: 56, large_one_in, ..Crowd::default() };
+        run(cluster, secs(2), &mut [crowd]);
+        upset(cluster, crowd);
+        (crowd.urgency, crowd.large_one_in) = (Urgency::default(), large_one_in);
+        run(cluster, within, &mut [crowd]);
+        let recovered = cluster.now;
+        run(cluster, secs(4), &mut [crowd]);
+        crowd.callers = 0;
+        run(cluster, secs(1), &mut [crowd]);
+        crowd.assert_served_since(recovered, secs(1));
+    });
+}
+
+#[test]
+fn callers_that_leave_a_paused_node_get_no_later_put_of_a_fixed_crowd_refused() {
+    assert_fixed_crowd_recovers(None, secs(1), |cluster, crowd| {
+        crowd.urgency.leaves_after = Some(ms(500));
+        run(cluster, secs(1), &mut [crowd]);
+        cluster.pause(crowd.node.unwrap(), ms(400), false);
+        run(cluster, ms(400), &mut [crowd]);
+    });
+}
+
+#[test]
+fn a_fixed_crowd_is_no_longer_refused_once_its_callers_have_become_patient() {
+    assert_fixed_crowd_recovers(None, secs(15), |cluster, crowd| {
+        crowd.urgency.leaves_after = Some(ms(200));
+        run(cluster, secs(2), &mut [crowd]);
+    });
+}
+
+#[test]
+fn a_fixed_crowd_does_not_stay_gathered_behind_its_large_puts() {
+    assert_fixed_crowd_recovers(Some(75), secs(8), |cluster, crowd| {
+        crowd.large_one_in = Some(10);
+        run(cluster, secs(4), &mut [crowd]);
+    });
 }
 
 #[test]
