@@ -122,6 +122,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [One receipt for a call](one-receipt-for-a-call.md) | The store judges S3's conditions and keeps its answers, also across an upgrade |
 | [`AES256`](encryption.md) | A requirement of encrypted devices spreads as a format does |
 | [Forms, tags and public reads](forms-tags-policies.md) | A form becomes a put, a change of tags is a put under the same id, and a policy says one thing |
+| [Tokens](tokens.md) | A token's secret is an HMAC of its claims, so both APIs take it and nothing is stored |
 | [S3](s3-on-s3s.md) | How much to leave to the `s3s` crate |
 | [Access keys](access-keys.md) | One table, copied to every node under a lease |
 | [Verdicts](verdicts.md) | A node asks the members what became of a write whose leader died or stalled |

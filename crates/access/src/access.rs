@@ -1,6 +1,6 @@
 //! The cluster's access keys: checking, creating, listing and revoking them.
 
-use crate::{Credentials, Grant, Records, Registry, Role, Secret, browser, holder::Holder};
+use crate::{Credentials, Grant, Records, Registry, Role, Secret, Token, browser, holder::Holder};
 use http::{HeaderMap, header};
 use oncekv_service::Service;
 use oncekv_types::{Error, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
@@ -26,11 +26,20 @@ pub enum AccessError {
     /// 401.
     #[error("the access key is unknown, expired or revoked, or its secret is wrong")]
     BadCredentials,
+    /// 401.
+    #[error("the token has expired")]
+    TokenExpired,
+    /// 403.
+    #[error("a token only reads and writes keys; this needs an access key")]
+    NeedsAccessKey,
+    /// 403.
+    #[error("this needs a token with the action `{0}`")]
+    NeedsAction(&'static str),
     /// 403.
     #[error("this needs a key with the role {0}")]
     NeedsRole(Role),
     /// 403.
-    #[error("this reaches outside the prefix that the access key is limited to")]
+    #[error("this reaches outside the prefix that the access key or token is limited to")]
     OutsidePrefix,
     /// 403.
     #[error("a cluster that asks for no credentials takes no requests from web pages")]
@@ -157,14 +166,29 @@ impl Access {
             return self.screen(headers).map(|()| Grant::everything(&self.first.id));
         }
         let authorization = headers.get(header::AUTHORIZATION).ok_or(AccessError::NoCredentials)?;
-        let given: Credentials = match authorization.to_str().ok().and_then(|text| text.split_once(' ')) {
-            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
-                token.trim().parse().map_err(|_| AccessError::BadCredentials)?
-            }
-            _ => return Err(AccessError::NoCredentials),
+        match authorization.to_str().ok().and_then(|text| text.split_once(' ')) {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => self.check_bearer_token(token).await,
+            _ => Err(AccessError::NoCredentials),
+        }
+    }
+
+    /// An access key's, or a short-lived one.
+    pub async fn check_bearer_token(&self, text: &str) -> Result<Grant, AccessError> {
+        let (given, session_token) =
+            Credentials::of_bearer_token(text.trim()).map_err(|_| AccessError::BadCredentials)?;
+        let (secret, grant) = match session_token {
+            Some(session_token) => Box::pin(self.look_up_token(session_token, None)).await?,
+            None => self.look_up(&given.id).await?,
         };
-        let (secret, grant) = self.look_up(&given.id).await?;
         if secret == given.secret { Ok(grant) } else { Err(AccessError::BadCredentials) }
+    }
+
+    /// As [`Self::look_up`], for an S3 client. Beside an access key's id, a session token means nothing.
+    pub async fn look_up_signer(&self, id: &str, session_token: Option<&str>) -> Result<(Secret, Grant), AccessError> {
+        match session_token.filter(|_| Token::is_id(id) && id != self.first.id) {
+            Some(session_token) => Box::pin(self.look_up_token(session_token, Some(id))).await,
+            None => self.look_up(id).await,
+        }
     }
 
     /// The grant is only for a client that goes on to prove that it has the secret.
@@ -181,7 +205,15 @@ impl Access {
         let holder = Some(Holder { key: NameHash::of(id), keys: self.keys.clone() });
         Ok((
             secret,
-            Grant { key_id: id.into(), role: info.role, prefix: info.prefix, is_bulk: info.bulk, time_left, holder },
+            Grant {
+                key_id: id.into(),
+                role: info.role,
+                prefix: info.prefix,
+                is_bulk: info.bulk,
+                time_left,
+                holder,
+                token: None,
+            },
         ))
     }
 

@@ -10,6 +10,10 @@ use subtle::ConstantTimeEq;
 pub struct Secret(String);
 
 impl Secret {
+    pub(crate) fn of_bytes(bytes: &[u8]) -> Self {
+        Self(hex::encode(bytes))
+    }
+
     pub fn expose(&self) -> &str {
         &self.0
     }
@@ -43,7 +47,7 @@ impl Credentials {
     pub fn generate() -> Self {
         Self {
             id: format!("OK{}", hex::encode_upper(oncekv_runtime::random::<[u8; 9]>())),
-            secret: Secret(hex::encode(oncekv_runtime::random::<[u8; 20]>())),
+            secret: Secret::of_bytes(&oncekv_runtime::random::<[u8; 20]>()),
         }
     }
 
@@ -59,16 +63,31 @@ impl Credentials {
 
     /// Reads a file that holds one token. An error names the file, and never has a secret, even if that was given as the name.
     pub fn read(path: &Path) -> io::Result<Self> {
-        let parse =
-            |text: String| text.trim().parse().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error));
-        let name =
-            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", without_secrets(path.display())));
-        oncekv_text::read(path).and_then(parse).map_err(name)
+        read(path, str::parse)
+    }
+
+    /// The same for a client, whose file may hold a short-lived token instead.
+    pub fn read_bearer_token(path: &Path) -> io::Result<String> {
+        read(path, |text| Self::of_bearer_token(text).map(|_| text.into()))
+    }
+
+    /// Also gives the session token, if it is a short-lived one.
+    pub(crate) fn of_bearer_token(text: &str) -> Result<(Self, Option<&str>), BadToken> {
+        match text.rsplit_once('.').and_then(|(first, secret)| Some((first, first.split_once('.')?.0, secret))) {
+            Some((session_token, id, secret)) => Ok((format!("{id}.{secret}").parse()?, Some(session_token))),
+            None => Ok((text.parse()?, None)),
+        }
     }
 
     pub fn expose_token(&self) -> String {
         format!("{}.{}", self.id, self.secret.expose())
     }
+}
+
+fn read<T>(path: &Path, parse: impl Fn(&str) -> Result<T, BadToken>) -> io::Result<T> {
+    let parse = |text: String| parse(text.trim()).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error));
+    let name = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", without_secrets(path.display())));
+    oncekv_text::read(path).and_then(parse).map_err(name)
 }
 
 impl FromStr for Credentials {

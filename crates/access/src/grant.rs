@@ -1,7 +1,7 @@
-//! What the holder of a key may do.
+//! What the holder of an access key or of a token may do.
 
 use crate::{
-    AccessError,
+    AccessError, Action, Token,
     holder::{Guarded, Holder},
 };
 use oncekv_service::Service;
@@ -48,7 +48,7 @@ impl FromStr for Role {
 pub struct Grant {
     pub key_id: Arc<str>,
     pub role: Role,
-    /// The role applies to the keys that begin with this. Empty for all keys.
+    /// The role applies to the keys that begin with this. Empty for all keys. A token may have further ones.
     pub prefix: String,
     /// Its requests get only what others leave.
     pub is_bulk: bool,
@@ -56,6 +56,8 @@ pub struct Grant {
     pub time_left: Duration,
     /// `None` if it can't be revoked.
     pub(crate) holder: Option<Holder>,
+    /// The other fields are then no wider than this and its key allow.
+    pub(crate) token: Option<Arc<Token>>,
 }
 
 impl Grant {
@@ -67,6 +69,7 @@ impl Grant {
             is_bulk: false,
             time_left: Duration::MAX,
             holder: None,
+            token: None,
         }
     }
 
@@ -81,10 +84,14 @@ impl Grant {
 
     /// What a request must make its calls through. They fail with [`Error::Revoked`] once the key is.
     pub fn guard(&self, service: &Arc<dyn Service>) -> Arc<dyn Service> {
-        match self.holder.clone() {
-            Some(holder) => Arc::new(Guarded { service: service.clone(), holder }),
-            None => service.clone(),
+        match (self.holder.clone(), self.token.as_deref().map(Token::tenant)) {
+            (None, None) => service.clone(),
+            (holder, tenant) => Arc::new(Guarded { service: service.clone(), holder, tenant }),
         }
+    }
+
+    pub fn token(&self) -> Option<&Arc<Token>> {
+        self.token.as_ref()
     }
 
     pub fn is_revocable(&self) -> bool {
@@ -97,26 +104,65 @@ impl Grant {
         holder.permit().await.map(drop)
     }
 
-    /// For a request that names no key.
+    /// For all but reading and writing keys.
+    pub fn require_access_key(&self) -> Result<(), AccessError> {
+        self.token.as_ref().map_or(Ok(()), |_| Err(AccessError::NeedsAccessKey))
+    }
+
+    /// For a request that names no key. A token may lack [`Role::ReadOnly`] though it has [`Role::ReadWrite`]. So a write that
+    /// could reveal a value must ask for both, as an edit does by its digest, and a move by its new name.
     pub fn require(&self, role: Role) -> Result<(), AccessError> {
-        if self.role >= role { Ok(()) } else { Err(AccessError::NeedsRole(role)) }
+        let Some(token) = &self.token else {
+            return if self.role >= role { Ok(()) } else { Err(AccessError::NeedsRole(role)) };
+        };
+        let (action, name) = match role {
+            Role::ReadOnly => (Action::Read, "read"),
+            Role::ReadWrite => (Action::Write, "write"),
+            Role::Owner | Role::Admin => return Err(AccessError::NeedsRole(role)),
+        };
+        if token.actions.contains(&action) { Ok(()) } else { Err(AccessError::NeedsAction(name)) }
     }
 
     pub fn require_key(&self, role: Role, key: &Key) -> Result<(), AccessError> {
         self.require(role)?;
-        let is_within =
-            key.raw().strip_prefix(&[Space::User as u8]).is_some_and(|name| name.starts_with(self.prefix.as_bytes()));
-        if is_within { Ok(()) } else { Err(AccessError::OutsidePrefix) }
+        if is_under(self.prefix_for(key), key) { Ok(()) } else { Err(AccessError::OutsidePrefix) }
     }
 
     /// A span that reaches past the prefix is refused whole, so that no listing is silently short.
     pub fn require_span(&self, role: Role, span: &Span) -> Result<(), AccessError> {
         self.require(role)?;
-        if self.span().covers(span) { Ok(()) } else { Err(AccessError::OutsidePrefix) }
+        if self.span_for(&span.start).covers(span) { Ok(()) } else { Err(AccessError::OutsidePrefix) }
     }
 
-    /// The keys that the role applies to.
-    pub fn span(&self) -> Span {
-        Span::prefix(Key::new(Space::User, &self.prefix))
+    fn prefixes(&self) -> &[String] {
+        self.token.as_ref().map_or(std::slice::from_ref(&self.prefix), |token| &token.prefixes)
     }
+
+    /// The one that the key is under, or else the first.
+    pub fn prefix_for(&self, key: &Key) -> &str {
+        self.prefixes()[1..].iter().find(|prefix| is_under(prefix, key)).unwrap_or(&self.prefix)
+    }
+
+    /// The keys under [that prefix](Self::prefix_for).
+    pub fn span_for(&self, key: &Key) -> Span {
+        span_of(self.prefix_for(key))
+    }
+
+    /// The keys under [`Self::prefix`].
+    pub fn span(&self) -> Span {
+        span_of(&self.prefix)
+    }
+
+    /// Whether the role applies to any of these keys.
+    pub fn overlaps(&self, span: &Span) -> bool {
+        self.prefixes().iter().any(|prefix| span_of(prefix).overlaps(span))
+    }
+}
+
+fn is_under(prefix: &str, key: &Key) -> bool {
+    key.raw().strip_prefix(&[Space::User as u8]).is_some_and(|name| name.starts_with(prefix.as_bytes()))
+}
+
+fn span_of(prefix: &str) -> Span {
+    Span::prefix(Key::new(Space::User, prefix))
 }

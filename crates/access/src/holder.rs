@@ -32,17 +32,22 @@ impl fmt::Debug for Holder {
 /// The store as one key's holder may use it.
 pub(crate) struct Guarded {
     pub service: Arc<dyn Service>,
-    pub holder: Holder,
+    /// `None` for a token of the key that can't be revoked.
+    pub holder: Option<Holder>,
+    pub tenant: Option<NameHash>,
 }
 
 impl Service for Guarded {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        let (service, holder) = (self.service.clone(), self.holder.clone());
+        let (service, holder, tenant) = (self.service.clone(), self.holder.clone(), self.tenant);
         Box::pin(async move {
             if matches!(request, Request::CloseScan(_)) {
                 return service.call(request).await;
             }
-            let permit = Some(holder.permit().await?);
+            let permit = match &holder {
+                Some(holder) => Some(Permit { tenant, ..holder.permit().await? }),
+                None => tenant.map(Permit::irrevocable),
+            };
             // This node may be paused at any point. So a write's leader checks again, and so do we after a read.
             let request = match request {
                 Request::Write(write) => Request::Write(Write { permit, ..write }),
@@ -51,7 +56,9 @@ impl Service for Guarded {
                 other => other,
             };
             let response = service.call(request).await?;
-            if !matches!(response, Response::Written(_) | Response::Batched(_) | Response::Step(_) | Response::Done) {
+            if !matches!(response, Response::Written(_) | Response::Batched(_) | Response::Step(_) | Response::Done)
+                && let Some(holder) = holder
+            {
                 holder.permit().await?;
             }
             Ok(response)

@@ -1,6 +1,6 @@
 //! Decides who a client is and what it may do, the same way for both APIs.
 //!
-//! [`Access`] turns a bearer token or an S3 key id into a [`Grant`]. It answers from memory, so requests go on while
+//! [`Access`] turns an access key, or a [`Token`] that one has made, into a [`Grant`]. It answers from memory, so requests go on while
 //! the system range has no majority. A grant ends when its key is revoked, also in the middle of a request: see
 //! [`Grant::guard`].
 
@@ -19,6 +19,7 @@ mod registry;
 mod rules;
 mod sealed;
 mod silence;
+mod tokens;
 mod uses;
 mod vouchers;
 
@@ -29,3 +30,4 @@ pub use grant::{Grant, Role};
 pub use locks::{CopiedRules, copies};
 pub use registry::{REFRESH_INTERVAL, Records, Registry};
 pub use rules::{Expiries, parse_rules, portable};
+pub use tokens::{Action, Issued, Token};

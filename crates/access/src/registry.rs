@@ -112,7 +112,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     /// For a write that the record allows. It fails with [`Error::Revoked`] if the record is gone.
     pub(crate) async fn permit(&self, record: NameHash) -> Result<Permit, Error> {
         let TableCopy { table, serial, ref records, .. } = self.copy.current().await?.raw;
-        if records.contains(&record) { Ok(Permit { table, serial, record }) } else { Err(Error::Revoked) }
+        if records.contains(&record) { Ok(Permit { table, serial, record, tenant: None }) } else { Err(Error::Revoked) }
     }
 
     /// Every record, as of now.

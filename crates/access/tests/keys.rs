@@ -463,3 +463,30 @@ async fn a_full_table_gives_up_the_keys_that_expired_first_and_no_live_one() {
         assert_eq!(short_lived.each_ref().map(|id| listed.iter().any(|key| key.id == *id)), left);
     }
 }
+
+/// Keeps the tenant of each write.
+#[derive(Default)]
+struct Tenants(std::sync::Mutex<Vec<Option<oncekv_types::NameHash>>>);
+
+impl Service for Tenants {
+    fn call(&self, request: Request) -> futures_util::future::BoxFuture<'static, oncekv_service::Answer> {
+        let Request::Write(write) = request else { unreachable!("it gets only writes") };
+        self.0.lock().unwrap().push(write.permit.and_then(|permit| permit.tenant));
+        Box::pin(std::future::ready(Err(Error::Unavailable)))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_s_writes_have_the_share_of_its_prefixes_whichever_key_made_it() {
+    let (cluster, tenants) = (Cluster::start().await, Arc::new(Tenants::default()));
+    let stored = cluster.a.authenticate(&bearer(&cluster.key(Role::ReadWrite, "").await)).await.unwrap();
+    for (key, prefix) in [(&stored, "ada/"), (&cluster.admin, "ada/"), (&stored, "bob/")] {
+        let (prefixes, actions) = (vec!["all/".into(), prefix.into()], [oncekv_access::Action::Write].into());
+        let issued = cluster.a.issue_token(key, prefixes, actions, REFRESH_INTERVAL * 600).await.unwrap();
+        let grant = cluster.b.check_bearer_token(&issued.expose_bearer_token()).await.unwrap();
+        let write = Write::new(Key::user("all/a").unwrap(), Change::Delete, Condition::default());
+        grant.guard(&(tenants.clone() as Arc<dyn Service>)).call(Request::Write(write)).await.unwrap_err();
+    }
+    let [ada, again, bob] = tenants.0.lock().unwrap()[..] else { panic!("a write was not passed on") };
+    assert!(ada.is_some() && ada == again && ada != bob);
+}

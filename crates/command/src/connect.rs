@@ -57,7 +57,7 @@ impl Options {
 
     fn token(&self) -> Result<Option<String>> {
         match &self.token_file {
-            Some(path) => Ok(Some(Credentials::read(path)?.expose_token())),
+            Some(path) => Ok(Some(Credentials::read_bearer_token(path)?)),
             None => Ok(std::env::var("ONCEKV_TOKEN").ok().map(|token| token.trim().into())),
         }
     }

@@ -79,6 +79,7 @@ pub struct Note {
     pub address: Option<std::net::IpAddr>,
     /// Once its sender has proved to have it.
     pub access_key: Option<Arc<str>>,
+    pub token: Option<Arc<oncekv_access::Token>>,
     pub remark: Option<String>,
 }
 
@@ -96,12 +97,19 @@ impl Caller {
     /// Call it once the request has its answer.
     pub fn take_note(&self) -> Note {
         let mut note = self.link.note();
-        Note { address: note.address, access_key: note.access_key.take(), remark: note.remark.take() }
+        Note {
+            address: note.address,
+            access_key: note.access_key.take(),
+            token: note.token.take(),
+            remark: note.remark.take(),
+        }
     }
 
     /// If the request is a read, its answer is broken off when the grant's key is revoked.
     pub fn answer_under(&self, grant: &Grant) {
-        self.link.note().access_key = (!grant.is_anonymous()).then(|| grant.key_id.clone());
+        let mut note = self.link.note();
+        (note.access_key, note.token) = ((!grant.is_anonymous()).then(|| grant.key_id.clone()), grant.token().cloned());
+        drop(note);
         if grant.is_revocable() {
             self.link.set_grant(Some(Arc::new(grant.clone())));
         }

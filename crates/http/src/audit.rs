@@ -71,6 +71,10 @@ pub(crate) struct Asked {
 #[derive(Clone, PartialEq, Eq, Hash, Serialize)]
 struct Event {
     access_key: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prefixes: Option<Vec<String>>,
     address: Option<IpAddr>,
     operation: &'static str,
     method: String,
@@ -167,6 +171,8 @@ impl Audit {
         let is_unproved = is_refused || note.access_key.is_none();
         let event = Event {
             access_key: note.access_key.map(|id| id.to_string()).or_else(|| asked.claimed_key()),
+            token: note.token.as_ref().map(|token| token.id.clone()),
+            prefixes: note.token.map(|token| token.prefixes.clone()),
             address: note.address,
             operation: asked.operation,
             method: shortened(asked.method.as_str()),

@@ -110,6 +110,9 @@ fn allow(grant: &Grant, operation: &Operation) -> Result<(), Failure> {
         Action::Copy(_) => [Role::ReadWrite, Role::ReadOnly],
         Action::Put { .. } | Action::Edit(_) | Action::Delete | Action::Move(_) => [Role::ReadWrite; 2],
     };
+    if matches!(operation.action, Action::Edit(_) | Action::Move(_)) {
+        grant.require(Role::ReadOnly)?;
+    }
     let require = |(key, role)| grant.require_key(role, &key).map_err(|error| Failure::from(error).about(&key));
     operation.keys().map(Key::client_key).zip(roles).try_for_each(require)
 }

@@ -113,8 +113,10 @@ impl From<AccessError> for Failure {
     fn from(error: AccessError) -> Self {
         use AccessError::*;
         let (status, code) = match error {
-            NoCredentials | BadCredentials => (StatusCode::UNAUTHORIZED, "unauthorized"),
-            NeedsRole(_) | OutsidePrefix | WebPage | UnknownHost => (StatusCode::FORBIDDEN, "forbidden"),
+            NoCredentials | BadCredentials | TokenExpired => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            NeedsRole(_) | NeedsAccessKey | NeedsAction(_) | OutsidePrefix | WebPage | UnknownHost => {
+                (StatusCode::FORBIDDEN, "forbidden")
+            }
             Invalid(_) => (StatusCode::BAD_REQUEST, "bad_body"),
             OverlapsCopy => (StatusCode::CONFLICT, "overlaps_copy"),
             NotACopy => (StatusCode::CONFLICT, "not_a_copy"),

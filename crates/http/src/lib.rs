@@ -8,6 +8,7 @@ mod batch;
 mod body;
 mod conditions;
 mod copy;
+mod cors;
 mod cursor;
 mod delete_many;
 mod delete_prefix;
@@ -30,6 +31,7 @@ mod router;
 mod routes;
 mod rules;
 mod scan;
+mod tokens;
 mod traffic;
 mod versions;
 
@@ -63,6 +65,8 @@ pub struct Api {
     buckets: Arc<dyn Exported>,
     traffic: Traffic,
     audit: OnceLock<Audit>,
+    /// Unset if there are none.
+    cors_origins: OnceLock<Vec<String>>,
     watchers: readiness::Watchers,
     scan_keep_alives: Arc<ScanKeepAlives>,
     collections: pieces::Collections,
@@ -117,6 +121,7 @@ impl Api {
             buckets,
             traffic: Traffic::new(),
             audit: OnceLock::new(),
+            cors_origins: OnceLock::new(),
             watchers: Default::default(),
             scan_keep_alives,
             collections: pieces::Collections::new(sweep_parts),
@@ -130,11 +135,15 @@ impl Api {
     pub async fn answer(self: Arc<Self>, request: http::Request<Upload>) -> Reply {
         let route = Route::find(request.method(), request.uri().path());
         let reads = route.is_none_or(Route::reads);
-        self.observe_as(Asked::of_route(route, &request), request, async |request| {
+        self.observe_as(Asked::of_route(route, &request), request, async |mut request| {
             let caller: Caller = request.extensions().get().cloned().expect("the gate names the caller");
             let tells_of_proxy =
                 (!reads || request.uri().path() == "/v1/routes") && oncekv_gate::is_through_proxy(request.headers());
-            let routed = caller.in_time(reads, || self.route(route, request)).await;
+            let cors = self.cors_origins.get().map(|origins| cors::Cors::take(origins, &mut request));
+            let routed = match cors.as_ref().and_then(cors::Cors::answer_preflight) {
+                Some(answer) => Ok(answer),
+                None => caller.in_time(reads, || self.route(route, request)).await,
+            };
             let mut reply = routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply);
             if reads && route.is_some_and(|route| route.method == "POST") {
                 reply.extensions_mut().insert(ShowsData);
@@ -143,6 +152,7 @@ impl Api {
                 reply.headers_mut().insert(oncekv_api::PROXIED, http::HeaderValue::from_static("true"));
             }
             self.name_cluster(&mut reply);
+            cors.into_iter().for_each(|cors| cors.add_to(reply.headers_mut()));
             reply
         })
         .await
@@ -151,6 +161,11 @@ impl Api {
     /// Call it once, before any request.
     pub fn keep_audit(&self, audit: Audit) {
         assert!(self.audit.set(audit).is_ok(), "a node has one audit log");
+    }
+
+    /// Call it once, before any request. `*` stands for every origin.
+    pub fn allow_origins(&self, origins: Vec<String>) {
+        assert!(origins.is_empty() || self.cors_origins.set(origins).is_ok(), "a node has one list of origins");
     }
 
     /// Has `answer` answer a request of the S3 API, and puts that in this node's metrics and its audit log.
@@ -222,7 +237,7 @@ impl Api {
         grant.is_bulk.then(Urgency::make_current_bulk);
         head.extensions.get::<Caller>().expect("the gate names the caller").answer_under(&grant);
         let route = route.ok_or_else(|| router::refusal(path))?;
-        grant.require(route.role)?;
+        route.admit(&grant)?;
         receive::check_headers(&head, route)?;
         if !route.works_alone {
             self.gate.await_format().await?;
@@ -300,6 +315,7 @@ impl Api {
             ListKeys => self.list_keys(&call).await,
             CreateKey => self.create_key(&call, upload).await,
             RevokeKey => self.revoke_key(&call, name).await,
+            CreateToken => self.create_token(&call, upload).await,
             ForgetNode => self.forget_node(&call, name).await,
             BeginDrain => self.set_drain(&call, name, true).await,
             EndDrain => self.set_drain(&call, name, false).await,

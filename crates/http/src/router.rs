@@ -4,7 +4,7 @@
 
 use crate::{AuditLevel, failure::Failure, traffic::OTHER};
 use http::{Method, StatusCode};
-use oncekv_access::Role;
+use oncekv_access::{AccessError, Grant, Role};
 use oncekv_api::{copy, mirror};
 use oncekv_types::{MAX_BATCH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
@@ -62,6 +62,7 @@ pub(crate) enum Handler {
     ListKeys,
     CreateKey,
     RevokeKey,
+    CreateToken,
     ForgetNode,
     BeginDrain,
     EndDrain,
@@ -84,6 +85,8 @@ pub struct Route {
     pub(crate) handler: Handler,
     /// The least that it takes.
     pub(crate) role: Role,
+    /// Whether a short-lived token will do in place of an access key.
+    takes_token: bool,
     /// Its name in the metrics and the audit log.
     pub(crate) operation: &'static str,
     pub(crate) audit: Option<AuditLevel>,
@@ -100,6 +103,7 @@ const fn read(method: &'static str, path: &'static str, handler: Handler, operat
         body_bytes: SHORT_BODY_BYTES,
         handler,
         role: Role::ReadOnly,
+        takes_token: false,
         operation,
         audit: Some(AuditLevel::All),
         takes_query: false,
@@ -111,7 +115,7 @@ const fn read(method: &'static str, path: &'static str, handler: Handler, operat
 /// A change of keys' values.
 const fn write(method: &'static str, path: &'static str, handler: Handler, operation: &'static str) -> Route {
     let route = read(method, path, handler, operation).by(Role::ReadWrite).audited(Some(AuditLevel::Writes));
-    Route { keeps_idempotency_key: true, ..route.body(MAX_VALUE_BYTES) }
+    Route { keeps_idempotency_key: true, ..route.body(MAX_VALUE_BYTES).with_token() }
 }
 
 /// A change at a mirror's target. It names the versions that it makes, and so can replace those that are kept.
@@ -133,16 +137,16 @@ pub static ROUTES: &[Route] = {
     use Handler::*;
     const ALWAYS: Option<AuditLevel> = Some(AuditLevel::Admin);
     &[
-        read("GET", "/v1/kv/", Get, "get").with_query(),
+        read("GET", "/v1/kv/", Get, "get").with_query().with_token(),
         write("PUT", "/v1/kv/", Put, "put").with_query(),
-        read("HEAD", "/v1/kv/", Get, "get").with_query(),
+        read("HEAD", "/v1/kv/", Get, "get").with_query().with_token(),
         write("PATCH", "/v1/kv/", Patch, "patch").with_query(),
         write("DELETE", "/v1/kv/", Delete, "delete").with_query(),
         write("POST", "/v1/batch", Batch, "batch").body(MAX_BATCH_BYTES as usize),
         write("POST", "/v1/delete", DeleteMany, "delete_many").audited(ALWAYS),
         write("POST", "/v1/delete-prefix", DeletePrefix, "delete_many").audited(ALWAYS).with_query(),
-        read("GET", "/v1/scan", Scan, "scan").with_query(),
-        polled("/v1/routes", Routes).with_query().alone(),
+        read("GET", "/v1/scan", Scan, "scan").with_query().with_token(),
+        polled("/v1/routes", Routes).with_query().with_token().alone(),
         polled("/v1/status", Status).with_query().alone(),
         polled("/metrics", NodeMetrics).alone(),
         polled("/metrics/cluster", ClusterMetrics).alone(),
@@ -175,6 +179,7 @@ pub static ROUTES: &[Route] = {
         admin("GET", "/v1/keys", ListKeys),
         admin("POST", "/v1/keys", CreateKey),
         admin("DELETE", "/v1/keys/", RevokeKey),
+        read("POST", "/v1/tokens", CreateToken, "token").audited(Some(AuditLevel::Writes)),
         admin("DELETE", "/v1/nodes/", ForgetNode),
         admin("PUT", "/v1/drains/", BeginDrain),
         admin("DELETE", "/v1/drains/", EndDrain),
@@ -205,12 +210,26 @@ impl Route {
         Self { takes_query: true, ..self }
     }
 
+    const fn with_token(self) -> Self {
+        Self { takes_token: true, ..self }
+    }
+
     const fn alone(self) -> Self {
         Self { works_alone: true, ..self }
     }
 
     pub(crate) fn find(method: &Method, path: &str) -> Option<&'static Self> {
         ROUTES.iter().find(|route| route.method == method && route.has(path))
+    }
+
+    pub(crate) fn admit(&self, grant: &Grant) -> Result<(), AccessError> {
+        if !self.takes_token {
+            grant.require_access_key()?;
+        }
+        if self.handler == Handler::Patch {
+            grant.require(Role::ReadOnly)?;
+        }
+        grant.require(self.role)
     }
 
     fn has(&self, path: &str) -> bool {

@@ -37,7 +37,8 @@ impl Api {
     }
 
     pub(crate) async fn routes(&self, mut call: Call) -> Result<Reply, Failure> {
-        let span = call.query.span()?.0.intersection(&call.grant.span());
+        let span = call.query.span()?.0;
+        let span = span.intersection(&call.grant.span_for(&span.start));
         call.query.finish()?;
         let mut reply = self.counted_json(&call, || self.hints(&call, span.clone())).await?;
         reply.headers_mut().extend([now_header(&call)]);
@@ -46,7 +47,7 @@ impl Api {
 
     async fn hints(&self, call: &Call, span: Span) -> Result<RouteHints, Failure> {
         static PROCESS: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
-        let (allowed, process) = (call.grant.span(), Some(format!("{:016x}", *PROCESS)));
+        let (allowed, process) = (call.grant.span_for(&span.start), Some(format!("{:016x}", *PROCESS)));
         let own = RouteHints { cluster: self.cluster().map(text), process, ..RouteHints::default() };
         if span.is_empty() {
             return Ok(own);

@@ -50,7 +50,8 @@ impl Api {
             let point = Some(scope.encode(&Point::default()));
             return Ok(body::text(content_type, end_line(0, None, point)));
         }
-        let (large, allowed) = (self.large(&call), call.grant.span());
+        let first = if let Start::Resume(cursor) = &start { &cursor.next } else { &span.start };
+        let (large, allowed) = (self.large(&call), call.grant.span_for(first));
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
         let page_keep_alive = pages.scan().and_then(|scan| match is_new {
             true => values.then(|| self.scan_keep_alives.begin(scan, cohort, span.clone())),
@@ -146,7 +147,7 @@ fn start(query: &mut Query, grant: &Grant, format: Format) -> Result<(Start, Spa
     grant.require_span(Role::ReadOnly, &span)?;
     let delimiter = query.bound("delimiter")?;
     let folders = (!delimiter.is_empty()).then_some(Folders { prefix_bytes: prefix_bytes as u32, delimiter });
-    if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix.len()) {
+    if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix_for(&span.start).len()) {
         return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
     }
     let scan = match versions {

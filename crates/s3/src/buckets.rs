@@ -35,7 +35,7 @@ impl Call<'_> {
         if name.contains(".-") || name.contains("-.") {
             return Err(s3_error!(InvalidBucketName, "a dot can't be next to a dash"));
         }
-        match self.grant.require_span(Role::ReadWrite, &span(name, "")) {
+        match self.grant.require_access_key().and(self.grant.require_span(Role::ReadWrite, &span(name, ""))) {
             Ok(()) => self.create_if_absent(name).await?,
             Err(_) if self.may_see(name) && self.store.buckets.keep(name).await? => {}
             Err(error) => return Err(denied(error)),

@@ -112,7 +112,7 @@ impl<'a> Call<'a> {
     }
 
     pub fn may_see(&self, bucket: &str) -> bool {
-        self.grant.span().overlaps(&span(bucket, ""))
+        self.grant.overlaps(&span(bucket, ""))
     }
 
     pub async fn require_bucket(&self, bucket: &str) -> S3Result<BucketRecord> {

@@ -66,9 +66,12 @@ pub fn denied(error: AccessError) -> S3Error {
         AccessError::OverlapsCopy | AccessError::NotACopy | AccessError::BucketDiffers(_) => {
             s3_error!(InvalidBucketState, "{error}")
         }
+        AccessError::TokenExpired => custom(StatusCode::FORBIDDEN, "ExpiredToken", error),
         AccessError::Invalid(_) => s3_error!(InvalidArgument, "{error}"),
         AccessError::NoCredentials
         | AccessError::NeedsRole(_)
+        | AccessError::NeedsAccessKey
+        | AccessError::NeedsAction(_)
         | AccessError::OutsidePrefix
         | AccessError::WebPage
         | AccessError::UnknownHost => s3_error!(AccessDenied, "{error}"),

@@ -204,6 +204,14 @@ mod tests {
     }
 
     #[test]
+    fn a_bucket_s_record_keeps_its_bytes() {
+        let text = serde_json::Value::from(format!(r#"{{"Statement":{STATEMENT}}}"#));
+        let stored = format!(r#"{{"created_unix_ms":1,"policy":{text}}}"#);
+        let record: crate::catalog::BucketRecord = serde_json::from_str(&stored).unwrap();
+        assert!(record.policy.as_ref().unwrap().opens("b/a") && serde_json::to_string(&record).unwrap() == stored);
+    }
+
+    #[test]
     fn a_policy_that_says_anything_else_is_refused() {
         for (old, new) in [
             ("Allow", "Deny"),

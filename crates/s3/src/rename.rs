@@ -31,6 +31,7 @@ impl Call<'_> {
         let (from, of_source) = (self.source_name(bucket)?, Conditions::for_renamed(&self.headers)?);
         let source =
             Source { condition: of_source.for_store(), ..Source::new(self.key(Role::ReadWrite, bucket, &from)?) };
+        self.grant.require(Role::ReadOnly).map_err(error::denied)?;
         let key = self.key(Role::ReadWrite, bucket, &input.key)?;
         let operation = Operation { key, condition: conditions.for_store(), action: Action::Move(source) };
         let (digest, idempotency_key) = (checksum(&format::encode(&operation)), self.idempotency_key_for(String::new)?);

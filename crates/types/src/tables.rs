@@ -114,6 +114,20 @@ pub struct Permit {
     pub serial: u64,
     #[n(2)]
     pub record: NameHash,
+    /// Format 7. Whose share of a busy cluster the write takes, if not the record's.
+    #[n(3)]
+    pub tenant: Option<NameHash>,
+}
+
+impl Permit {
+    /// For a write that no record allows, so that it only names its tenant.
+    pub fn irrevocable(tenant: NameHash) -> Self {
+        Self { table: NameHash::of(""), serial: 0, record: tenant, tenant: Some(tenant) }
+    }
+
+    pub fn is_revocable(&self) -> bool {
+        self.tenant.is_none_or(|tenant| *self != Self::irrevocable(tenant))
+    }
 }
 
 /// What one node has of a table.

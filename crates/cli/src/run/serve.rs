@@ -59,6 +59,7 @@ impl Options {
         let sweep_parts = Box::new(move |prefix| sweeper.clone().sweep_parts(prefix).boxed());
         let api = Api::new(service.clone(), gate.clone(), access, s3.buckets(), sweep_parts);
         audit.into_iter().for_each(|audit| api.keep_audit(audit));
+        api.allow_origins(config.http.cors_origins.clone());
         let counter = api.clone();
         gate.listen(s3_listener, tls.clone(), move |request| {
             let (counter, s3) = (counter.clone(), s3.clone());

@@ -100,3 +100,22 @@ fn a_token_in_the_place_of_its_file_is_not_printed() {
         assert!(!ran.ok && !ran.err.contains(token.split_once('.').unwrap().1), "{line}: {}", ran.err);
     }
 }
+
+#[test]
+fn only_a_listed_origin_gets_cors_headers() {
+    let (listed, other) = ("https://app.example", "https://app.example.net");
+    let cluster = Cluster::start(&format!("--nodes 1 --set http.cors_origins=[{listed:?}]"));
+    for (method, status) in [("OPTIONS", 204), ("GET", 404)] {
+        for (origin, expected) in [(listed, (status, listed)), (other, (403, ""))] {
+            let headers =
+                [("Origin", origin), ("Sec-Fetch-Site", "cross-site"), ("Access-Control-Request-Method", "PUT")];
+            let answer = crate::http::exchange(cluster.port, method, &kv("k"), &headers, b"");
+            assert_eq!((answer.status, answer.header("access-control-allow-origin")), expected);
+            assert_eq!(answer.header("vary"), "Origin");
+        }
+    }
+    assert_eq!(cluster.node(1).send("POST", "/v1/tokens", &[], br#"{"prefixes":[""],"actions":["read"]}"#).status, 400);
+    for origin in ["*", "null", "https://app.example/", "https://app.example:443", "https://*.example"] {
+        cluster.run(&format!("dev --dir other --set http.cors_origins=[{origin:?}]")).fails_with("an origin is like");
+    }
+}

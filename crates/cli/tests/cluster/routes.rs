@@ -3,6 +3,7 @@
 mod copies;
 mod extremes;
 mod mirrors;
+mod tokens;
 
 use crate::{
     harness::{Cluster, Ran, until},
@@ -48,7 +49,7 @@ impl Guarded {
 /// As the manual has it.
 fn least_role(method: &str, path: &str) -> &'static str {
     match (method, path.trim_start_matches("/v1").split('/').nth(1).unwrap()) {
-        _ if ["/v1/mirror/read", "/v1/copy/read"].contains(&path) => "read-only",
+        _ if ["/v1/mirror/read", "/v1/copy/read", "/v1/tokens"].contains(&path) => "read-only",
         (
             "GET" | "HEAD",
             "kv" | "scan" | "routes" | "status" | "metrics" | "mirror" | "copy" | "registries" | "last-restore",

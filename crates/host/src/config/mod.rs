@@ -85,6 +85,9 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 pub struct Http {
     pub listen: SocketAddr,
     pub advertise: Option<Address>,
+    /// The pages that may call the API from a browser.
+    #[serde(skip_serializing_if = "is_default")]
+    pub cors_origins: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,7 +110,7 @@ pub struct Peer {
 
 impl Default for Http {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 7400).into(), advertise: None }
+        Self { listen: (Ipv4Addr::LOCALHOST, 7400).into(), advertise: None, cors_origins: Vec::new() }
     }
 }
 

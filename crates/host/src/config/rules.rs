@@ -26,6 +26,7 @@ impl Config {
         self.check_labels()?;
         self.check_drives()?;
         self.check_addresses()?;
+        self.check_origins()?;
         self.check_amounts()?;
         self.check_protections()
     }
@@ -81,6 +82,20 @@ impl Config {
         let is_label = |label: &str| !label.is_empty() && label.chars().all(|c| c.is_ascii_alphanumeric() || c == '-');
         let is_name = |name: &String| name.split('.').all(is_label) && name.parse::<std::net::IpAddr>().is_err();
         require(self.s3.domain.iter().all(is_name), "s3.domain", "must be a DNS name with no port, like s3.example.com")
+    }
+
+    /// An origin is compared as a browser sends it, so one that is spelt otherwise would never match.
+    fn check_origins(&self) -> Result<(), Fault> {
+        let is_plain = |it: char| it.is_ascii_lowercase() || it.is_ascii_digit() || ".-_:[]".contains(it);
+        let is_origin = |text: &str| match text.split_once("://") {
+            Some(("http", host)) if host.ends_with(":80") => false,
+            Some(("https", host)) if host.ends_with(":443") => false,
+            Some((scheme, host)) => [scheme, host].iter().all(|part| !part.is_empty() && part.chars().all(is_plain)),
+            None => text == "*" && self.wants_credentials(),
+        };
+        let problem = "an origin is like https://app.example.com, in lower case, with no path or default port; \
+                       `*` is only for a node that asks for credentials";
+        require(self.http.cors_origins.iter().all(|it| is_origin(it)), "http.cors_origins", problem)
     }
 
     fn check_amounts(&self) -> Result<(), Fault> {

@@ -9,14 +9,14 @@ use rustc_hash::FxHashMap;
 /// A flow with nothing open is forgotten after this many ticks.
 const REMEMBERED_TICKS: u8 = 20;
 
-/// A write's access key. If the cluster asks for none, it is its key's name up to the first slash, such as a bucket.
+/// A write's access key, or its token's prefixes. If the cluster asks for none, it is its key's name up to the first slash, such as a bucket.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Tenant(pub NameHash);
 
 impl Tenant {
     pub fn of(permit: Option<Permit>, key: &Key) -> Self {
         let folder = || key.name().split_once('/').filter(|_| key.is_in(Space::User)).map(|it| NameHash::of(it.0));
-        permit.map(|permit| permit.record).or_else(folder).map_or_else(Self::default, Self)
+        permit.map(|permit| permit.tenant.unwrap_or(permit.record)).or_else(folder).map_or_else(Self::default, Self)
     }
 }
 
@@ -120,5 +120,21 @@ impl Shares {
             self.tenants.get_mut(&flow.tenant).expect("a tenant with a flow is remembered").flows -= 1;
         }
         self.tenants.retain(|_, tenant| tenant.flows > 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_s_tenant_comes_before_its_key_and_its_bucket() {
+        let [table, record, tenant] = ["keys", "key", "docs/ada/"].map(NameHash::of);
+        let of = |permit| Tenant::of(permit, &Key::new(Space::User, "docs/ada/a")).0;
+        let [key, token] = [None, Some(tenant)].map(|tenant| Some(Permit { table, serial: 1, record, tenant }));
+        assert_eq!(
+            [None, key, token, Some(Permit::irrevocable(tenant))].map(of),
+            [NameHash::of("docs"), record, tenant, tenant]
+        );
     }
 }

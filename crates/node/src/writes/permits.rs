@@ -17,6 +17,9 @@ const RENEWAL: Duration = Duration::from_millis(1500);
 
 /// Lets a write in. Just after a cut has healed or the node has started, that waits for a lease.
 pub(super) async fn begin(cx: &Cx, permits: &Shared<Permits>, write: Version, permit: Permit) -> Result<(), Error> {
+    if !permit.is_revocable() {
+        return Ok(());
+    }
     let give_up = cx.now() + RENEWAL;
     let awaits_lease = |now| now < give_up && permits.with(|permits| permits.awaits_lease(&permit, now));
     while awaits_lease(cx.now()) {
@@ -92,7 +95,7 @@ mod tests {
         for (renewed_at, has_lapsed) in [(at(2), false), (at(4), true)] {
             let mut permits = Permits::default();
             permits.share(copy(1, &[record]), at(3), at(0));
-            permits.begin(write, Permit { table, serial: 1, record }).unwrap();
+            permits.begin(write, Permit { table, serial: 1, record, tenant: None }).unwrap();
             permits.share(copy(2, &[]), at(7), renewed_at);
             assert_eq!(permits.has_lapsed(write, at(5)), has_lapsed);
         }

@@ -113,6 +113,13 @@ impl S3Access for Admission {
             request.extensions_mut().insert(grant);
             return Ok(());
         };
+        if grant.token().is_some() {
+            // So that the audit log names it beside a refusal here too.
+            request.extensions_mut().get::<Caller>().expect("the gate names the caller").answer_under(&grant);
+            if ["PutBucket", "DeleteBucket", "GetBucketPolicy"].iter().any(|start| operation.starts_with(start)) {
+                grant.require_access_key().map_err(denied)?;
+            }
+        }
         grant.is_bulk.then(Urgency::make_current_bulk);
         let Sent { uri, headers, .. } = request.extensions_mut().get().expect("it was prepared for the library");
         support::check(&operation, uri, headers)?;

@@ -1,6 +1,6 @@
 //! The signature of a form, in version 4 or 2. Both sign the text of its policy, which says when it expires.
 
-use super::{v2, v4};
+use super::{SESSION_TOKEN, v2, v4};
 use crate::error::denied;
 use oncekv_access::{Access, Grant};
 use s3s::{S3Result, s3_error};
@@ -11,7 +11,7 @@ pub async fn check<'a>(access: &Access, field: impl Fn(&str) -> Option<&'a str>)
     let needed = |name| field(name).ok_or_else(|| s3_error!(InvalidArgument, "a form needs the field `{name}`"));
     let (is_signed, grant) = if field("awsaccesskeyid").is_some() {
         let (key_id, signature) = (needed("awsaccesskeyid")?, needed("signature")?);
-        let (secret, grant) = access.look_up(key_id).await.map_err(denied)?;
+        let (secret, grant) = access.look_up_signer(key_id, field(SESSION_TOKEN)).await.map_err(denied)?;
         (v2::signs(&secret, policy, signature), grant)
     } else {
         let (signature, credential) = (needed("x-amz-signature")?, needed("x-amz-credential")?);
@@ -20,7 +20,7 @@ pub async fn check<'a>(access: &Access, field: impl Fn(&str) -> Option<&'a str>)
         let (key_id, scope) = credential.ok_or_else(|| {
             s3_error!(InvalidArgument, "a form needs {}, and a credential for S3 on its date", v4::ALGORITHM)
         })?;
-        let (secret, grant) = access.look_up(key_id).await.map_err(denied)?;
+        let (secret, grant) = access.look_up_signer(key_id, field(SESSION_TOKEN)).await.map_err(denied)?;
         (v4::signs(&v4::signing_key(&secret, scope), policy, signature), grant)
     };
     is_signed.then_some(grant).ok_or_else(|| s3_error!(SignatureDoesNotMatch, "the form's policy is wrongly signed"))

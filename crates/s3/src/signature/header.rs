@@ -3,10 +3,10 @@
 //! What it doesn't take goes to the library, such as a body in signed chunks, or a wrong signature.
 
 use super::{
-    payload,
+    look_up, payload,
     v4::{self, ALGORITHM, Claim},
 };
-use crate::{error::denied, screen::text};
+use crate::screen::text;
 use http::request::Parts;
 use oncekv_access::{Access, Grant};
 use s3s::S3Result;
@@ -14,7 +14,7 @@ use s3s::S3Result;
 /// `None` unless the signature is right.
 pub async fn signer(access: &Access, head: &Parts) -> S3Result<Option<Grant>> {
     let Some((key_id, claim)) = read(head) else { return Ok(None) };
-    let (secret, grant) = access.look_up(key_id).await.map_err(denied)?;
+    let (secret, grant) = look_up(access, key_id, &head.headers).await?;
     Ok(claim.holds(head, &secret).then_some(grant))
 }
 

@@ -20,8 +20,8 @@ use crate::{
     error::denied,
     screen,
 };
-use http::{Extensions, HeaderMap, Method, Request, Response, Uri};
-use oncekv_access::{Access, Grant};
+use http::{Extensions, HeaderMap, HeaderName, Method, Request, Response, Uri};
+use oncekv_access::{Access, Grant, Secret};
 use s3s::{
     Body, S3Request, S3Response, S3Result,
     auth::{S3Auth, SecretKey},
@@ -31,6 +31,18 @@ use s3s::{
     validation::NameValidation,
 };
 use std::{sync::Arc, time::SystemTime};
+
+const SESSION_TOKEN: &str = "x-amz-security-token";
+
+tokio::task_local! {
+    /// That of the request which the library is checking. It asks for a secret by the id alone.
+    static CHECKED_TOKEN: Option<String>;
+}
+
+async fn look_up(access: &Access, id: &str, headers: &HeaderMap) -> S3Result<(Secret, Grant)> {
+    let session_token = headers.get(const { HeaderName::from_static(SESSION_TOKEN) }).and_then(|it| it.to_str().ok());
+    access.look_up_signer(id, session_token).await.map_err(denied)
+}
 
 /// Among the extensions of a request whose signature has been checked.
 #[derive(Clone)]
@@ -100,7 +112,8 @@ impl Signatures {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         // The library would refuse such a body unless its length is known.
         let kept = payload::is_unframed(request.headers()).then(|| std::mem::take(request.body_mut()));
-        let answer = crate::call_library(&self.library, request).await?;
+        let session_token = screen::text(request.headers(), SESSION_TOKEN).map(String::from);
+        let answer = CHECKED_TOKEN.scope(session_token, crate::call_library(&self.library, request)).await?;
         if answer.extensions().get::<Signed>().is_none() {
             return Ok(Checked::Refused(answer));
         }
@@ -117,7 +130,8 @@ pub struct Secrets(pub Access);
 #[async_trait::async_trait]
 impl S3Auth for Secrets {
     async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
-        let (secret, _) = self.0.look_up(id).await.map_err(denied)?;
+        let session_token = CHECKED_TOKEN.try_get().ok().flatten();
+        let (secret, _) = self.0.look_up_signer(id, session_token.as_deref()).await.map_err(denied)?;
         Ok(secret.expose().into())
     }
 }
@@ -143,7 +157,7 @@ impl S3Route for HandBack {
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
         let S3Request { input, headers, mut extensions, credentials, trailing_headers: trailers, .. } = request;
         let key_id = credentials.expect("the library refuses an unsigned request to a route").access_key;
-        let (_, grant) = self.0.look_up(&key_id).await.map_err(denied)?;
+        let (_, grant) = look_up(&self.0, &key_id, &headers).await?;
         extensions.insert(Signed { grant: Some(grant), trailers: trailers.map(Trailers::OfLibrary) });
         Ok(S3Response { extensions, ..S3Response::with_headers(input, headers) })
     }

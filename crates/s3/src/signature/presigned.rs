@@ -1,10 +1,10 @@
 //! Presigned URLs of version 4. The library would let one expire by this node's clock.
 
 use super::{
-    age, payload,
+    age, look_up, payload,
     v4::{self, ALGORITHM, Claim},
 };
-use crate::{error::denied, screen};
+use crate::screen;
 use http::request::Parts;
 use oncekv_access::{Access, Grant};
 use s3s::{S3Error, S3Result, s3_error};
@@ -32,7 +32,7 @@ pub async fn check(access: &Access, head: &Parts, now: SystemTime) -> S3Result<G
         return Err(age::expired());
     }
     let (key_id, scope) = v4::split_credential(&credential, &date).ok_or_else(|| malformed("X-Amz-Credential"))?;
-    let (secret, grant) = access.look_up(key_id).await.map_err(denied)?;
+    let (secret, grant) = look_up(access, key_id, &head.headers).await?;
     let (signed_headers, signature_hex) = (&parameter("X-Amz-SignedHeaders")?, &parameter("X-Amz-Signature")?);
     let claim = Claim { date: &date, scope, signed_headers, payload: payload::UNSIGNED, signature_hex };
     match claim.holds(head, &secret) {

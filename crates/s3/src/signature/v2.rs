@@ -1,10 +1,9 @@
 //! Version 2 signatures, which boto3 presigns with. The library compares those in variable time, and overlooks headers
 //! in the query.
 
-use super::age;
+use super::{age, look_up};
 use crate::{
     address::Address,
-    error::denied,
     screen::{self, MAX_PRESIGNED_SECONDS},
 };
 use base64::prelude::*;
@@ -34,7 +33,7 @@ pub async fn check(access: &Access, head: &Parts, address: &Address, now: System
         Some(seconds) if seconds > MAX_PRESIGNED_SECONDS + age::SKEW.as_secs() => return Err(screen::lasts_too_long()),
         Some(_) => {}
     }
-    let (secret, grant) = access.look_up(&key_id).await.map_err(denied)?;
+    let (secret, grant) = look_up(access, &key_id, &head.headers).await?;
     let rest = signed_text(head, address);
     // As in version 4, a header that the signer left out is the sender's choice. A browser always sends a type.
     let [md5s, types] = V2_HEADERS.map(|name| [screen::text(&head.headers, name).unwrap_or_default(), ""]);

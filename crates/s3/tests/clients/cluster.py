@@ -92,6 +92,10 @@ class Cluster:
     def kv(self, method, key, body=None, headers=None):
         return self.http(method, f"/v1/kv/{quote(key)}", body, headers)
 
+    def issue(self, key, prefixes, actions):
+        asked = json.dumps({"prefixes": prefixes, "actions": actions})
+        return json.loads(self.http("POST", "/v1/tokens", asked, {"Authorization": f"Bearer {key}"}).body)
+
     def status(self):
         return json.loads(self.http("GET", "/v1/status").body)
 

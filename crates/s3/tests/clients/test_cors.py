@@ -10,7 +10,7 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 from playwright.sync_api import sync_playwright
 
-from cluster import refused
+from cluster import Cluster, refused
 
 SEND = """async ([method, url]) => {
     const body = method == "PUT" ? new File(["from the page"], "a.txt", { type: "text/plain" }) : null;
@@ -95,3 +95,30 @@ def test_a_link_plays_audio_and_runs_no_stored_script(cluster, s3, bucket, page)
     for kind in ("text/html", "audio/mpeg, text/html"):
         visit(b"<title>still</title><script>document.title = 'ran'</script>", kind)
         assert (page.title(), page.evaluate("origin")) == ("still", "null")
+
+
+AUTOSAVE = """async ([node, token]) => {
+    const send = (path, method, body, more) =>
+        fetch(node + path, {method, body, headers: {Authorization: `Bearer ${token}`, ...more}});
+    try {
+        const put = await send("/v1/kv/ada/draft", "PUT", "text");
+        const edit = {"Content-Type": "application/vnd.oncekv.edits", "If-Match": put.headers.get("ETag")};
+        const edited = await send("/v1/kv/ada/draft", "PATCH", "0 1 1\\nn", {...edit, "Idempotency-Key": "1"});
+        const stale = await send("/v1/kv/ada/draft", "PATCH", "0 1 1\\nv", edit);
+        return [edited.status, stale.status, await (await send("/v1/kv/ada/draft")).text()];
+    } catch {
+        return "blocked";
+    }
+}"""
+
+
+@pytest.mark.parametrize("secure", [False, True], ids=["open", "secure"])
+def test_a_page_of_a_listed_origin_edits_through_the_http_api(tmp_path, site, page, secure):
+    listed = f"http://localhost:{site}"
+    with Cluster(tmp_path / "data", secure, f'http.cors_origins=["{listed}"]') as cluster:
+        token = cluster.issue(cluster.token, ["ada/"], ["read", "write"])["token"] if secure else ""
+        for origin, outcome in [(f"http://127.0.0.1:{site}", "blocked"), (listed, [200, 412, "next"])]:
+            assert cluster.kv("GET", "ada/draft").status == 404
+            page.goto(origin)
+            assert page.evaluate(AUTOSAVE, [f"{cluster.scheme}://127.0.0.1:{cluster.port}", token]) == outcome
+    shutil.rmtree(tmp_path / "data")

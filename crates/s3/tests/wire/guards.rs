@@ -153,3 +153,18 @@ async fn only_an_owner_sets_or_restores_a_policy_and_a_copy_of_a_part_of_its_buc
         assert_eq!(buckets.export_for(&admin, prefix).await.unwrap().get().contains("GetObject"), has_policy);
     }
 }
+
+#[tokio::test]
+async fn a_token_signs_chunks_and_only_within_its_prefix() {
+    let server = Server::start(Some(Credentials::generate()), None).await;
+    let (_, admin) = server.access.look_up(&server.admin.as_ref().unwrap().id).await.unwrap();
+    let (prefixes, actions) = (vec!["docs/ann/".into()], [oncekv_access::Action::Write].into());
+    let issued =
+        server.access.issue_token(&admin, prefixes, actions, std::time::Duration::from_secs(600)).await.unwrap();
+    let signer = Credentials { id: issued.token.id, secret: issued.secret };
+    for (path, outcome) in [("/docs/ann/a", "200"), ("/docs/bob/a", "403 AccessDenied")] {
+        let put = server.request("PUT", path).signed_by(&signer).header("x-amz-security-token", &issued.session_token);
+        assert_eq!(put.signed_chunks(&["te", "xt"]).send_as_it_is().await.outcome(), outcome);
+    }
+    assert_eq!(server.get("/docs/ann/a").await.body, "text");
+}

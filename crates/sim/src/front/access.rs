@@ -1,4 +1,4 @@
-//! A new access key works on every node at once, and a revoked one on none after its 204.
+//! A new access key works on every node at once, and a revoked one on none after its 204. So do its tokens.
 
 use super::{
     PREFIX,
@@ -29,7 +29,9 @@ pub(super) async fn revoke_keys_in_use(client: Client) {
         let json: serde_json::Value = serde_json::from_str(created.text()).expect("the answer is JSON");
         let token = json["token"].as_str().unwrap_or_else(|| panic!("wrong answer: a new key got {created:?}"));
         let (url, life) = (format!("/v1/kv/{PREFIX}access/{}", client.serial()), Cell::new(Life::Valid));
-        let uses = join_all([(); 3].map(|()| use_key(&client, token, &url, &life)));
+        let short_lived = make_token(&client, token).await;
+        let tokens = [token, token, short_lived.as_deref().unwrap_or(token)];
+        let uses = join_all(tokens.map(|token| use_key(&client, token, &url, &life)));
         if let (_, Some(as_revoked)) = join(uses, revoke(&client, token, &url, &life)).await
             && let Some(later) = read(&client, &url).await
         {
@@ -37,6 +39,15 @@ pub(super) async fn revoke_keys_in_use(client: Client) {
             client.hit("access: a key in use was revoked");
         }
     }
+}
+
+/// `None` before format 7, too.
+async fn make_token(client: &Client, key: &str) -> Option<String> {
+    let asked =
+        serde_json::json!({ "prefixes": [format!("{PREFIX}access/")], "actions": ["read", "write"], "expires": "7d" });
+    let made = client.send(Exchange::http_with(key, Request::post("/v1/tokens"), asked.to_string().into())).await;
+    assert!(made.is_passing() || matches!(made.status, 200 | 409), "new key: a request for a token got {made:?}");
+    Some(serde_json::from_str::<serde_json::Value>(made.text()).ok()?["token"].as_str()?.into())
 }
 
 async fn use_key(client: &Client, token: &str, url: &str, life: &Cell<Life>) {

@@ -133,7 +133,7 @@ fn a_leader_whose_copy_of_the_keys_has_no_lease_proposes_no_write_with_a_permit(
     tell(Shape::default(), |cluster| {
         let [leader, other, _] = members(cluster, "k");
         let [table, record] = ["keys", "ada"].map(NameHash::of);
-        let permit = Some(Permit { table, serial: 1, record });
+        let permit = Some(Permit { table, serial: 1, record, tenant: None });
         let put = Request::Write(Write { permit, ..cluster.write("k", Some(5000)) });
         let span = Span::prefix(Key::new(Space::Internal, "none/"));
         let deleter = members_of(cluster, &span.start)[0];
@@ -155,7 +155,10 @@ fn a_write_with_a_permit_waits_for_a_lease_that_is_about_to_be_renewed() {
         let [table, record] = ["keys", "ada"].map(NameHash::of);
         for (serial, records, refusal) in [(1, &[record][..], None), (2, &[], Some(Error::Revoked))] {
             cluster.call(leader, share(1, &[record], Moment(ms(1)))).unwrap();
-            let put = Write { permit: Some(Permit { table, serial: 1, record }), ..cluster.write("k", Some(5000)) };
+            let put = Write {
+                permit: Some(Permit { table, serial: 1, record, tenant: None }),
+                ..cluster.write("k", Some(5000))
+            };
             let waiting = cluster.submit(other, Request::Write(put));
             cluster.sleep(ms(800));
             cluster.call(leader, share(serial, records, Moment(secs(3600)))).unwrap();
@@ -192,8 +195,9 @@ fn a_leader_refuses_a_permit_that_it_knows_to_be_void_and_owns_up_to_those_that_
         let [table, ada, bob] = ["keys", "ada", "bob"].map(NameHash::of);
         let share = |serial, records: &[_]| share(serial, records, Moment(secs(3600)));
         let write = cluster.write("k", Some(5000));
-        let put =
-            |record, serial| Request::Write(Write { permit: Some(Permit { table, serial, record }), ..write.clone() });
+        let put = |record, serial| {
+            Request::Write(Write { permit: Some(Permit { table, serial, record, tenant: None }), ..write.clone() })
+        };
         assert_eq!(cluster.call(stale, put(ada, 1)), Err(Error::Unavailable));
         cluster.call(leader, share(1, &[ada])).unwrap();
         version(cluster.call(stale, put(bob, 2)));

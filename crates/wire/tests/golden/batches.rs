@@ -15,7 +15,7 @@ pub fn batch() -> Box<Batch> {
         idempotency_key: Some("i".into()),
         digest: 1,
         options: Some(Box::default()),
-        permit: Some(Permit { table: NameHash::of("t"), serial: 2, record: NameHash::of("r") }),
+        permit: Some(Permit { table: NameHash::of("t"), serial: 2, record: NameHash::of("r"), tenant: None }),
     })
 }
 

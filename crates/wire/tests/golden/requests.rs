@@ -39,7 +39,7 @@ pub fn folders() -> Option<Folders> {
 }
 
 pub fn write() -> Write {
-    let permit = Some(Permit { table: NameHash::of("t"), serial: 1, record: NameHash::of("r") });
+    let permit = Some(Permit { table: NameHash::of("t"), serial: 1, record: NameHash::of("r"), tenant: None });
     Write {
         key: key(),
         change: Change::Delete,
@@ -460,4 +460,11 @@ fn a_put_that_tells_if_it_is_kept() {
     golden.record(oncekv_types::ReceiptOptions { tells_if_kept: true, ..Default::default() });
     golden.record(Outcome::Stored { version: UNIQUE, modified_unix_ms: 1, is_kept: Some(true) });
     insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_token_s_permit_keeps_its_bytes() {
+    let (mut golden, tenant) = (Golden::default(), NameHash::of("a/"));
+    golden.record(Permit { tenant: Some(tenant), ..write().permit.unwrap() }).record(Permit::irrevocable(tenant));
+    insta::assert_snapshot!(golden.to_string());
 }
