@@ -51,6 +51,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Copies](copies.md) | A mirror's target is locked, and installs its source's rows at a whole cut |
 | [Two sites in the simulator](two-sites-in-the-simulator.md) | Each folder is listed after each write, so a promoted copy needs no model |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
+| [The records of moves](records-of-moves.md) | How a node that is behind keeps a moved value, and a purge finds its old names |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
 | [One earlier release](one-earlier-release.md) | Links only from format 4 on; older folders are raised at a full stop |
 | [One earlier format](one-earlier-format.md) | Runs only formats 6 and 7, and tests the rest on samples from the real releases |

@@ -98,6 +98,8 @@ A repeat was at first no quicker: a value that moved out of a shared block left 
 | Everything, which rewrites all deltas | 12.5 | 475 |
 | Everything again | 1.5 | 35 |
 
+Since [the records of moves](records-of-moves.md), `--prefix` drops the outdated rows of all keys.
+
 So a repeat is quick, but on so small a disk an account is hardly cheaper than the rest, probably because its values lie in most segments. Shorter packs, and wiping only the holes that are new, are the next things to try.
 
 Searching the raw files found two leaks before the option was released. A scan of *other* keys held a block that a dead value shared. And the receipt

@@ -142,6 +142,8 @@ impl Api {
         let request = self.read_json(call, upload).await?;
         match &request {
             Routes(span) | StartCheck(span) | DropBases(span) | PurgeStep { span, .. } if !span.is_empty() => {}
+            ListMoves { first, end, .. } if first.from < *end => {}
+            EraseMoves(names) if !names.is_empty() => {}
             PollCheck { .. } | Purge { .. } | Replicas { .. } | Vouch { .. } | TrimRange(_) | AbsorbRange(_) => {}
             ForceRange { node, range, .. } if !range.span.is_empty() => {
                 tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");

@@ -253,7 +253,7 @@ impl Index {
         self.remove_replaced()
     }
 
-    /// Afterwards no file has a row within the scope that an earlier commit removed or replaced.
+    /// Afterwards no file has a row that an earlier commit removed or replaced.
     pub fn erase(&self, scope: &Scope) -> Result<(), DiskError> {
         let sizes = Vec::from_iter(self.shared.latest.lock().runs.iter().map(Run::len_bytes));
         // That costs little more than pruning would, and leaves the next erasure next to nothing to read.
@@ -262,7 +262,7 @@ impl Index {
         if *scope == Scope::all() && has_changed_much {
             return self.compact();
         }
-        self.shared.prune(scope)?;
+        self.shared.prune()?;
         self.remove_replaced()
     }
 

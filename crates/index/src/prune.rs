@@ -1,4 +1,4 @@
-//! Drops a scope's outdated rows without a merge: only the tables that have any are written again.
+//! Drops the outdated rows without a merge: only the tables that have any are written again.
 //!
 //! It goes from the oldest run to the newest. So a tombstone hides nothing by the time that it goes, and a crash may come
 //! between any two tables.
@@ -12,12 +12,12 @@ use super::{
 };
 use bytes::Bytes;
 use itertools::Itertools;
-use oncekv_storage::disk::{DiskError, Scope};
+use oncekv_storage::disk::DiskError;
 use std::sync::Arc;
 
 impl Shared {
     /// For every run that has been committed so far, on this thread.
-    pub(super) fn prune(self: &Arc<Self>, scope: &Scope) -> Result<(), DiskError> {
+    pub(super) fn prune(self: &Arc<Self>) -> Result<(), DiskError> {
         self.with_all_runs(|merge| {
             let id = merge.id;
             drop(merge);
@@ -35,8 +35,8 @@ impl Shared {
                     if self.state.lock().closed {
                         return Ok(());
                     }
-                    if table.summary.first < floor || has_outdated(&table, &newer, scope)? {
-                        self.rewrite(table, &floor, &newer, scope)?;
+                    if table.summary.first < floor || has_outdated(&table, &newer)? {
+                        self.rewrite(table, &floor, &newer)?;
                         self.await_removal_of_replaced()?;
                     }
                 }
@@ -45,11 +45,11 @@ impl Shared {
         })
     }
 
-    fn rewrite(&self, table: Arc<Table>, floor: &Bytes, newer: &[Run], scope: &Scope) -> Result<(), DiskError> {
+    fn rewrite(&self, table: Arc<Table>, floor: &Bytes, newer: &[Run]) -> Result<(), DiskError> {
         if self.lacks_room_for(table.file.layout.len_bytes()) {
             return Err(DiskError::Full);
         }
-        let mut kept = Pruned::new(&table, floor, newer, scope)?;
+        let mut kept = Pruned::new(&table, floor, newer)?;
         kept.skip_outdated()?;
         let written = self.folder.write(table.label.age, &mut kept, true, usize::MAX)?.map(|(table, _)| table);
         let mut state = self.state.lock();
@@ -68,31 +68,26 @@ impl Shared {
     }
 }
 
-fn has_outdated(table: &Arc<Table>, newer: &[Run], scope: &Scope) -> Result<bool, DiskError> {
-    for rows in scope.rows().iter().filter(|rows| rows.start <= table.summary.last && table.summary.first < rows.end) {
-        let mut walk = Pruned::new(table, &rows.start, newer, scope)?;
-        let is_within = |cursor: &mut dyn Cursor| {
-            cursor.entry().is_some_and(|(key, _)| *key < *rows.end && *key <= *table.summary.last)
-        };
-        while is_within(&mut *walk.own) && (table.summary.tombstones > 0 || is_within(&mut *walk.newer)) {
-            if walk.is_outdated()? {
-                return Ok(true);
-            }
-            walk.own.advance()?;
+fn has_outdated(table: &Arc<Table>, newer: &[Run]) -> Result<bool, DiskError> {
+    let mut walk = Pruned::new(table, &table.summary.first, newer)?;
+    let is_within = |cursor: &mut dyn Cursor| cursor.entry().is_some_and(|(key, _)| *key <= *table.summary.last);
+    while is_within(&mut *walk.own) && (table.summary.tombstones > 0 || is_within(&mut *walk.newer)) {
+        if walk.is_outdated()? {
+            return Ok(true);
         }
+        walk.own.advance()?;
     }
     Ok(false)
 }
 
 /// One table's entries, but for those that are to go.
-struct Pruned<'a> {
+struct Pruned {
     own: Box<dyn Cursor>,
     newer: Box<dyn Cursor>,
-    scope: &'a Scope,
 }
 
-impl<'a> Pruned<'a> {
-    fn new(table: &Arc<Table>, start: &Bytes, newer: &[Run], scope: &'a Scope) -> Result<Self, DiskError> {
+impl Pruned {
+    fn new(table: &Arc<Table>, start: &Bytes, newer: &[Run]) -> Result<Self, DiskError> {
         let start = start.max(&table.summary.first);
         let from_start = |runs: &[Run]| {
             let rest =
@@ -100,7 +95,7 @@ impl<'a> Pruned<'a> {
             Newest::new(runs.iter().map(rest).map(Run::into_blocks)).map(Box::new)
         };
         let own = from_start(&[Run { tables: vec![table.clone()], floor: Bytes::new() }])?;
-        Ok(Self { own, newer: from_start(newer)?, scope })
+        Ok(Self { own, newer: from_start(newer)? })
     }
 
     fn is_outdated(&mut self) -> Result<bool, DiskError> {
@@ -109,7 +104,7 @@ impl<'a> Pruned<'a> {
             self.newer.advance()?;
         }
         let is_hidden = self.newer.entry().is_some_and(|(name, _)| name == key);
-        Ok((is_hidden || value.is_none()) && self.scope.covers(key, value))
+        Ok(is_hidden || value.is_none())
     }
 
     fn skip_outdated(&mut self) -> Result<(), DiskError> {
@@ -120,7 +115,7 @@ impl<'a> Pruned<'a> {
     }
 }
 
-impl Cursor for Pruned<'_> {
+impl Cursor for Pruned {
     fn entry(&mut self) -> Option<EntryRef<'_>> {
         self.own.entry()
     }
@@ -139,7 +134,7 @@ mod tests {
     use oncekv_types::{Key, Space, Span};
 
     #[test]
-    fn only_the_tables_with_outdated_rows_of_the_scope_are_written_again() {
+    fn only_the_tables_with_outdated_rows_are_written_again() {
         let scratch = tempfile::tempdir().unwrap();
         let path = scratch.path().join("index");
         Index::create_if_absent(real(), &path).unwrap();
@@ -151,14 +146,13 @@ mod tests {
                 (0..63).map(|seed| format!("{:016x}", xxhash_rust::xxh3::xxh3_64_with_seed(text.as_bytes(), seed))),
             )
         };
-        // A scope covers only a part of the table of tombstones, whose tag is `q`.
-        let commit = |step, value: Option<&str>| {
+        let commit = |numbers: std::ops::Range<usize>, step, value: Option<&str>| {
             let row = |number| (format!("q\x02{number:05}"), value.map(|it| mark(&format!("{it} {number:05}"))));
-            index.commit(&Changes::from_iter((0..20_000).step_by(step).map(row))).unwrap();
+            index.commit(&Changes::from_iter(numbers.step_by(step).map(row))).unwrap();
         };
-        commit(1, Some("first"));
-        commit(2, Some("second"));
-        commit(4, None);
+        commit(0..20_000, 1, Some("first"));
+        commit(7100..7200, 2, Some("second"));
+        commit(7100..7200, 4, None);
         let rows = || Vec::from_iter(index.tables().range(b"q", b"r").map(Result::unwrap));
         let holds = |text: &str| {
             let mut files = std::fs::read_dir(&path).unwrap().map(|file| std::fs::read(file.unwrap().path()).unwrap());
@@ -169,15 +163,17 @@ mod tests {
             index.erase(scope).unwrap();
             index.written_bytes() - before_bytes
         };
-        let (before, narrow) =
-            (rows(), Scope::of(vec![Span::prefix(Key::new(Space::User, "071"))], |_| Default::default()));
+        let (before, narrow) = (rows(), Scope::of(vec![Span::prefix(Key::new(Space::User, "other"))]));
         assert!(written_for(&narrow) < 2 << 20);
         assert_eq!(
             ["first 07100", "second 07100", "first 07102", "first 07200"].map(holds),
             [false, false, false, true]
         );
+        assert!(rows() == before);
+        commit(0..20_000, 2, Some("third"));
+        let before = rows();
         assert!(written_for(&Scope::all()) > 10 << 20 && !holds("first 07200"));
-        commit(20_000, None);
+        commit(7100..7101, 1, Some("third"));
         assert!(written_for(&Scope::all()) < 1 << 20);
         assert!(rows() == before);
     }

@@ -128,8 +128,9 @@ impl Checks {
         let limits = self.cx.env(|env| (4 * env.settings.step_keys, 4 * env.settings.message_bytes));
         // A range that last changed in format 4 is known by its items alone.
         if stamps.have_begun() {
+            let kinds = RowKind::of(&stamps);
             progress.digest = checksum(&format::encode(&Stamps { own_delays: None, ..stamps }));
-            for &kind in RowKind::ALL {
+            for kind in kinds {
                 let mut from = Some(Bytes::new());
                 while let Some(start) = from {
                     let span = span.clone();

@@ -173,6 +173,11 @@ impl Node {
         })
     }
 
+    /// How many moved values it keeps for lack of their new names.
+    pub fn retained(&self) -> usize {
+        self.core.cx().env(|env| env.store.view().keys(&oncekv_types::Span::retained()).count())
+    }
+
     /// Whether a range that it leads has an intent or a decision.
     pub fn has_open_batch(&self) -> bool {
         self.core

@@ -5,14 +5,26 @@
 //! simulator share this order.
 
 use oncekv_service::{Request, Response};
-use oncekv_types::{Key, NodeId, PurgeProgress, Space, Span, VersionsLeft, purged_with};
+use oncekv_types::{Key, MoveName, MoveTargets, NodeId, PurgeProgress, Space, Span, VersionsLeft, purged_with};
 use std::collections::BTreeSet;
+
+/// So many names go into one request: as checksums, or whole.
+const TARGETS_AT_ONCE: usize = 2000;
+const MOVES_AT_ONCE: usize = 100;
 
 /// It repeats a call for as long as that may help. Its errors are for an operator.
 #[expect(async_fn_in_trait, reason = "a purge runs on its caller's task")]
 pub trait Carrier {
-    /// Has a front end delete the pieces of large values that are dead.
-    async fn collect_pieces(&mut self) -> Result<(), String>;
+    /// Has a front end delete the pieces of large values that are dead. The purge is for these `old_names` too.
+    async fn collect_pieces(&mut self, old_names: &BTreeSet<Key>) -> Result<(), String>;
+    /// Whether a range's bound may still have a part of one. The next purge must then find them again.
+    fn has_bounds_left(&self) -> bool {
+        false
+    }
+    /// Whether the cluster can list its moves.
+    fn has_moves(&self) -> bool {
+        true
+    }
     /// Spans that cover all keys, and how many of them to work on at once.
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String>;
     /// The front ends' keys that are named after those with this prefix.
@@ -38,6 +50,8 @@ pub enum Problem {
     Pieces(String),
     /// These keys may keep earlier values.
     Bases(Span, String),
+    /// Values that were moved into the prefix may keep their old names.
+    OldNames(String),
     /// There may be other nodes.
     UnknownNodes,
     Unreachable {
@@ -63,7 +77,17 @@ pub struct Outcome {
 /// For the keys that begin with `prefix`, or for all. `id` must be new. A step that fails stops no later one.
 pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Result<Outcome, String> {
     let mut outcome = Outcome::default();
-    outcome.problems.extend(carrier.collect_pieces().await.err().map(Problem::Pieces));
+    let moves = match prefix.as_ref().filter(|_| carrier.has_moves()) {
+        Some(prefix) => find_moves(carrier, prefix).await,
+        None => Ok(Vec::new()),
+    };
+    let old_names = moves.iter().flatten().flatten().map(|name| name.from.clone()).collect();
+    outcome.problems.extend(carrier.collect_pieces(&old_names).await.err().map(Problem::Pieces));
+    let erased = match moves {
+        Ok(moves) if !carrier.has_bounds_left() => erase_moves(carrier, moves).await,
+        other => other.map(drop),
+    };
+    outcome.problems.extend(erased.err().map(Problem::OldNames));
     drop_bases(carrier, prefix.clone(), &mut outcome).await?;
     // A node that joins meanwhile may copy names before any other node knows of the purge. Later ones are told of it.
     let mut seen = BTreeSet::new();
@@ -84,12 +108,77 @@ pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Re
     Ok(outcome)
 }
 
+/// The clients' keys that the purge of a prefix covers.
+fn keys_under(prefix: &Key) -> Vec<Span> {
+    let folder = purged_with(&prefix.name()).map(|name| Key::new(Space::User, name).with_history());
+    folder.into_iter().chain([Span::prefix(prefix.clone())]).collect()
+}
+
+/// The moves into the prefix from outside, then the moves to their old names, and so on.
+async fn find_moves(carrier: &mut impl Carrier, prefix: &Key) -> Result<Vec<Vec<MoveName>>, String> {
+    carrier.show("looking for the old names of moved values".into());
+    let (ranges, at_once) = carrier.spans().await?;
+    let (users, covered) = (Span::prefix(Key::new(Space::User, "")), keys_under(prefix));
+    let spans = Vec::from_iter(ranges.iter().map(|span| span.intersection(&users)).filter(|span| !span.is_empty()));
+    let (mut rounds, mut seen) = (Vec::new(), BTreeSet::new());
+    let mut wanted = vec![MoveTargets { spans: covered.clone(), ..MoveTargets::default() }];
+    while !wanted.is_empty() {
+        let mut found = Vec::new();
+        for targets in &wanted {
+            found.extend(list_moves(carrier, &spans, at_once, targets).await?);
+        }
+        found.retain(|name| covered.iter().all(|span| !span.contains(&name.from)));
+        found.sort();
+        let new = Vec::from_iter(found.iter().map(|name| &name.from).filter(|&key| seen.insert(key.clone())));
+        wanted = new.chunks(TARGETS_AT_ONCE).map(|keys| MoveTargets::of(keys.iter().copied())).collect();
+        rounds.push(found);
+    }
+    Ok(rounds)
+}
+
+async fn list_moves(
+    carrier: &mut impl Carrier,
+    spans: &[Span],
+    at_once: usize,
+    targets: &MoveTargets,
+) -> Result<Vec<MoveName>, String> {
+    let begin = |span: &Span| (MoveName { from: span.start.clone(), to: Key::default() }, span.end.clone());
+    let (mut left, mut found) = (Vec::from_iter(spans.iter().map(begin)), Vec::new());
+    while !left.is_empty() {
+        let asked = left.split_off(left.len().saturating_sub(at_once.max(1)));
+        let request = |(first, end)| Request::ListMoves { first, end, targets: targets.clone() };
+        let answers = carrier.ask(asked.iter().cloned().map(request).collect()).await;
+        for ((_, end), answer) in asked.into_iter().zip(answers) {
+            let (names, next) = match answer? {
+                Response::Moves { names, next } => (names, next),
+                other => return Err(format!("expected moves, and got {other:?}")),
+            };
+            found.extend(names);
+            left.extend((next.from < end).then_some((next, end)));
+        }
+    }
+    Ok(found)
+}
+
+/// The earliest go first, so that a purge which is cut short leaves the way to the rest.
+async fn erase_moves(carrier: &mut impl Carrier, rounds: Vec<Vec<MoveName>>) -> Result<(), String> {
+    for mut left in rounds.iter().rev().map(Vec::as_slice) {
+        while !left.is_empty() {
+            let request = Request::EraseMoves(left[..left.len().min(MOVES_AT_ONCE)].to_vec());
+            left = match carrier.ask(vec![request]).await.remove(0)? {
+                Response::Step(step) => &left[step.keys as usize..],
+                other => return Err(format!("expected a step, and got {other:?}")),
+            };
+        }
+    }
+    Ok(())
+}
+
 async fn drop_bases(carrier: &mut impl Carrier, prefix: Option<Key>, outcome: &mut Outcome) -> Result<(), String> {
     let (ranges, at_once) = carrier.spans().await?;
     let mut wanted = vec![(Span::all(), true)];
     if let Some(prefix) = prefix {
-        let folder = purged_with(&prefix.name()).map(|name| Key::new(Space::User, name).with_history());
-        let covered = carrier.spans_of(&prefix).into_iter().chain(folder).chain([Span::prefix(prefix)]);
+        let covered = carrier.spans_of(&prefix).into_iter().chain(keys_under(&prefix));
         wanted = covered.map(|span| (span, true)).chain([(Span::prefix(Key::new(Space::User, "")), false)]).collect();
     }
     carrier.show("storing deltas whole".into());

@@ -137,6 +137,14 @@ pub enum Command {
         #[n(1)]
         known_unix_ms: u64,
     },
+    /// Format 7. Erases the records of these moves. It spares those with a greater stamp, which later moves have left.
+    #[n(19)]
+    EraseMoves {
+        #[n(0)]
+        names: Vec<oncekv_types::MoveName>,
+        #[n(1)]
+        up_to: Stamp,
+    },
 }
 
 /// What a receipt is filed under.

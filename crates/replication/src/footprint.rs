@@ -91,6 +91,7 @@ impl Command {
             Self::EraseTombstones { keys, .. } | Self::EraseKept(keys) => {
                 keys.iter().all(|key| range.span.contains(key))
             }
+            Self::EraseMoves { names, .. } => names.iter().all(|name| range.span.contains(&name.from)),
             Self::Install(install) => install.keys.iter().all(|key| range.span.contains(key)),
             Self::Barrier
             | Self::Check(_)
@@ -130,8 +131,8 @@ impl Command {
                 Footprint { keys: install.keys.iter().collect(), histories: Some(HistoryChange::Any), ..nothing }
             }
             Self::NoteBlind { .. } => Footprint { doubts_dates: true, ..nothing },
-            // Catch-up always compares all flags on bundles.
-            Self::CleanBundles(_) => nothing,
+            // Catch-up always compares all flags on bundles, and all records of moves.
+            Self::CleanBundles(_) | Self::EraseMoves { .. } => nothing,
             Self::Resolve(Resolution { keys, taken, .. }) => Footprint {
                 keys: keys.iter().chain(taken).collect(),
                 histories: Some(HistoryChange::Extends),

@@ -187,6 +187,19 @@ pub enum Request {
         #[n(1)]
         is_covered: bool,
     },
+    /// `Moves`: the first of those to these targets, from `first` on and with old names before `end`. There are none before format 7.
+    #[n(56)]
+    ListMoves {
+        #[n(0)]
+        first: oncekv_types::MoveName,
+        #[n(1)]
+        end: Key,
+        #[n(2)]
+        targets: oncekv_types::MoveTargets,
+    },
+    /// Format 7. `Step`, with how many of these it has done. It erases their records, and what their old names have left.
+    #[n(57)]
+    EraseMoves(#[n(0)] Vec<oncekv_types::MoveName>),
     /// Format 5. `Step`. Has the span's first range note that its leaders need this change of the rules.
     #[n(100)]
     NoteRules {
@@ -304,6 +317,8 @@ impl Request {
             | Self::Table { .. }
             | Self::DropBases(_)
             | Self::PurgeStep { .. }
+            | Self::ListMoves { .. }
+            | Self::EraseMoves(_)
             | Self::NoteRules { .. }
             | Self::Purge { .. }
             | Self::Vouch { .. }
@@ -383,6 +398,13 @@ pub enum Response {
     Purge(#[n(0)] PurgeProgress),
     #[n(52)]
     PurgeStep(#[n(0)] Step, #[n(1)] oncekv_types::VersionsLeft),
+    #[n(56)]
+    Moves {
+        #[n(0)]
+        names: Vec<oncekv_types::MoveName>,
+        #[n(1)]
+        next: oncekv_types::MoveName,
+    },
     #[n(70)]
     DirtyBundles(#[n(0)] oncekv_types::DirtyBundles),
     #[n(60)]

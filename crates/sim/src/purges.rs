@@ -5,12 +5,13 @@ use futures_util::FutureExt;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Key, Space, Span};
+use std::collections::BTreeSet;
 
 struct Simulated<'a>(&'a mut Cluster);
 
 impl Carrier for Simulated<'_> {
     /// There are no front ends here, and so no large values.
-    async fn collect_pieces(&mut self) -> Result<(), String> {
+    async fn collect_pieces(&mut self, _: &BTreeSet<Key>) -> Result<(), String> {
         Ok(())
     }
 

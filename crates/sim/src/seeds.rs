@@ -22,6 +22,7 @@ thread_local! {
 
 /// Kinds of run.
 const TWO_SITES: u32 = 9;
+const MISSED_MOVES: u32 = 11;
 const CROWDING: u32 = 13;
 const LASTING_FAULT: u32 = 14;
 
@@ -66,6 +67,11 @@ pub fn has_two_sites(seed: u64) -> bool {
 /// Whether it ends in a forced recovery.
 pub fn has_recovery(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == 2
+}
+
+/// Whether a node misses moves between ranges.
+pub fn has_missed_moves(seed: u64) -> bool {
+    draw(&mut Dice::new(seed)).1 == MISSED_MOVES && seed.is_multiple_of(2) && !is_in_oldest_format(seed)
 }
 
 /// Whether it crowds the disks with long rows.
@@ -150,6 +156,9 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         if kind == CROWDING {
             shape.suit_crowding(&mut dice);
         }
+        if has_missed_moves(seed) {
+            shape.suit_missed_moves(&mut dice);
+        }
         if has_drives(seed) {
             shape.draw_drives(&mut dice_for_drives(seed).fork());
         }
@@ -158,6 +167,11 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         let mut cluster = Cluster::new(seed, shape);
         if has_rollbacks(seed) {
             dice.pick(&[Cluster::suffer_two_old_disks, Cluster::suffer_a_rollback_of_all])(&mut cluster);
+            return (cluster.digest(), cluster.coverage);
+        }
+        if has_missed_moves(seed) {
+            cluster.suffer_missed_moves();
+            cluster.finish();
             return (cluster.digest(), cluster.coverage);
         }
         cluster.draw_readers();

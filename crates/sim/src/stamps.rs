@@ -36,7 +36,9 @@ impl Sightings {
         match request {
             Request::Batch(batch) => self.batched.extend(batch.operations.iter().map(|it| it.key.clone())),
             Request::ForceRange { range, .. } => self.forced.push(range.span.clone()),
-            Request::DropBases(_) | Request::PurgeStep { .. } | Request::Purge { .. } => self.has_purged = true,
+            Request::DropBases(_) | Request::EraseMoves(_) | Request::PurgeStep { .. } | Request::Purge { .. } => {
+                self.has_purged = true
+            }
             _ => {}
         }
     }

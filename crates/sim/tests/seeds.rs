@@ -1,6 +1,8 @@
 //! Fixed seeds of the random simulation.
 
-use oncekv_sim::{Coverage, Dice, has_front_ends, has_two_sites, logger, run, run_index, run_many, secs};
+use oncekv_sim::{
+    Coverage, Dice, has_front_ends, has_missed_moves, has_two_sites, logger, run, run_index, run_many, secs,
+};
 
 #[test]
 fn three_hundred_seeds_pass_and_reach_every_mechanism() {
@@ -66,6 +68,16 @@ fn sixteen_seeds_of_two_sites_pass_and_end_in_every_way() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     for event in ["switched", "promoted with writes unsent", "--overwrite refused", "a fault at the far site"] {
         assert!(summary.coverage.runs(&format!("sites: {event}")) > 0, "no run had {event:?}:\n{}", summary.coverage);
+    }
+}
+
+#[test]
+fn sixty_seeds_of_missed_moves_pass_and_end_in_either_way() {
+    let summary = run_many((300..).filter(|&seed| has_missed_moves(seed)).take(60), 4, 3, secs(300));
+    let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for event in ["a value retained", "recovered", "an old name erased"] {
+        assert!(summary.coverage.runs(&format!("moves: {event}")) >= 5, "too few had {event:?}:\n{}", summary.coverage);
     }
 }
 

@@ -59,7 +59,7 @@ impl Inspection {
         self.check_files(disk, &devices, &last)?;
 
         let (mut step, mut step_bytes) = (Vec::new(), 0);
-        for row in index.view().items(&Span::all()) {
+        for row in index.view().items(&Span::stored()) {
             let (key, record) = row?;
             self.check_accounts(index.view(), &key, &record)?;
             step_bytes += record.item.stored_bytes();

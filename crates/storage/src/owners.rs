@@ -44,7 +44,7 @@ pub fn remove(index: &mut Index, name: BlobName, owner: &Key) {
 
 /// In order.
 pub fn of(view: &View, name: BlobName) -> impl Iterator<Item = Result<Key>> {
-    within(view, name, &Span { start: Key::default(), end: Key::END.successor() })
+    within(view, name, &Span::stored())
 }
 
 fn within<'a>(view: &'a View, name: BlobName, owners: &Span) -> impl Iterator<Item = Result<Key>> + use<'a> {

@@ -38,7 +38,7 @@ pub struct Key(ShortBytes);
 pub struct BadKeyLength(pub usize);
 
 impl Key {
-    /// Above every key.
+    /// Above every key of a range.
     pub const END: Self = Self(ShortBytes::byte(0xff));
 
     /// Does not check the length, so it also makes prefixes and bounds.
@@ -52,6 +52,11 @@ impl Key {
             1..=MAX_KEY_BYTES => Ok(Self::new(Space::User, name)),
             length => Err(BadKeyLength(length)),
         }
+    }
+
+    /// Format 7. Where a node keeps a value that has been moved to this version, until it has that. It is in no range.
+    pub fn retained(version: crate::Version) -> Self {
+        Self(ShortBytes::concat(Span::retained().start.raw(), version.to_string().as_bytes()))
     }
 
     pub fn from_raw(raw: &[u8]) -> Self {
@@ -153,6 +158,16 @@ impl Span {
 
     pub fn all() -> Self {
         Self { start: Key::default(), end: Key::END }
+    }
+
+    /// Of the [retained](Key::retained) values.
+    pub fn retained() -> Self {
+        Self { start: Key::from_raw(&[0xff, 1]), end: Key::from_raw(&[0xff, 2]) }
+    }
+
+    /// All that a node may store: the ranges' keys, and the retained values.
+    pub fn stored() -> Self {
+        Self { start: Key::default(), end: Self::retained().end }
     }
 
     pub fn only(key: &Key) -> Self {

@@ -170,6 +170,9 @@ pub struct RowHorizons {
     /// Whether it has ever staged a row. Until then, nothing looks for one.
     #[cbor(n(2), default, skip_if = "is_default")]
     pub has_staged: bool,
+    /// The same for the record of a [move](crate::Move).
+    #[cbor(n(3), default, skip_if = "is_default")]
+    pub has_moves: bool,
 }
 
 impl RowHorizons {
@@ -178,6 +181,7 @@ impl RowHorizons {
             history: self.history.max(other.history),
             staged: self.staged.max(other.staged),
             has_staged: self.has_staged || other.has_staged,
+            has_moves: self.has_moves || other.has_moves,
         }
     }
 }
@@ -217,6 +221,15 @@ impl Stamps {
 
     pub fn has_staged(&self) -> bool {
         self.row_horizons().has_staged
+    }
+
+    pub fn has_moves(&self) -> bool {
+        self.row_horizons().has_moves
+    }
+
+    /// The entry that is being applied leaves the record of a move.
+    pub fn note_move(&mut self) {
+        self.row_horizons = Some(RowHorizons { has_moves: true, ..self.row_horizons() });
     }
 
     /// Whether a key may have kept or staged rows.

@@ -44,6 +44,9 @@ pub struct Clause {
     /// Format 6. The item that it takes is [marked](Item::has_moved_base) if it has a base or a tail.
     #[cbor(n(9), default, skip_if = "std::ops::Not::not")]
     pub marks_base: bool,
+    /// Format 7. It deletes the source of a move whose target gets the value by another clause.
+    #[n(10)]
+    pub moves_to: Option<Box<oncekv_types::Destination>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -84,6 +87,7 @@ impl Clause {
             keep: None,
             is_transfer: false,
             marks_base: false,
+            moves_to: None,
         }
     }
 

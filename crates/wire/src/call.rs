@@ -297,6 +297,17 @@ pub enum Op {
     /// `Keys`, of the callee's open batches that may have a decision or intents in the span. Format 5.
     #[n(93)]
     OpenBatches(#[n(0)] Span),
+    /// `Whereabouts`, from a replica that may answer for the key. Format 7.
+    #[n(97)]
+    Whereabouts(#[n(0)] oncekv_types::Destination),
+    /// `Moves`: the callee's records of those into the span, from `first` on, whatever their ranges. Format 7.
+    #[n(98)]
+    MovesInto {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        first: oncekv_types::MoveName,
+    },
 }
 
 impl Op {
@@ -507,6 +518,23 @@ pub enum Reply {
     Ruling(#[n(0)] crate::Ruling),
     #[n(93)]
     Keys(#[n(0)] Vec<Key>),
+    #[n(97)]
+    Whereabouts {
+        /// Of the key's item, if it has one or is about to.
+        #[n(0)]
+        stamp: Option<Stamp>,
+        /// Where the next move from that key has led.
+        #[n(1)]
+        next: Option<oncekv_types::Destination>,
+    },
+    /// After the last page, `next` has the old name [`Key::END`].
+    #[n(98)]
+    Moves {
+        #[n(0)]
+        moves: Vec<oncekv_types::Move>,
+        #[n(1)]
+        next: oncekv_types::MoveName,
+    },
     /// Format 6.
     #[n(23)]
     Serial(#[n(0)] u64),

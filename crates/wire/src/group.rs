@@ -38,6 +38,9 @@ pub struct Entry {
     /// The value is left out because the receiver forwarded it, and said that it would keep it.
     #[n(3)]
     pub kept: bool,
+    /// Format 7. The value is left out, and its key's has since been moved. The receiver may need the one that this replaces.
+    #[n(4)]
+    pub moved: Option<Box<oncekv_types::Move>>,
 }
 
 /// The term of an append that comes from no leader: see [`Body::AskRelay`].

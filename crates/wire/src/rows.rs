@@ -20,6 +20,9 @@ pub enum RowKind {
     /// Format 5. A batch's decision is of this kind too.
     #[n(3)]
     Intent,
+    /// Format 7.
+    #[n(4)]
+    Move,
     #[default]
     #[n(0)]
     Receipt,
@@ -27,7 +30,13 @@ pub enum RowKind {
 
 impl RowKind {
     /// In the order in which they are copied. The last page of receipts ends a copy.
-    pub const ALL: &[Self] = &[Self::Tombstone, Self::DirtyBundle, Self::Intent, Self::Receipt];
+    pub const ALL: &[Self] = &[Self::Tombstone, Self::DirtyBundle, Self::Intent, Self::Move, Self::Receipt];
+
+    /// Those that a range with these stamps may have. One of format 6 must not be asked for moves.
+    pub fn of(stamps: &oncekv_types::Stamps) -> impl Iterator<Item = Self> + use<> {
+        let has_moves = stamps.has_moves();
+        Self::ALL.iter().copied().filter(move |&kind| kind != Self::Move || has_moves)
+    }
 
     /// As a message names it. Format 4 has only receipts, and no field for that.
     pub fn named(self) -> Option<Self> {

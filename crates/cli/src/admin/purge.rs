@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
 use oncekv_service::{NodeStatus, Request, Response};
-use oncekv_types::{Key, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
+use oncekv_types::{Format, Key, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
 use serde::Serialize;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -50,9 +50,14 @@ struct Report {
 
 pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cluster: &Cluster) -> Result<()> {
     let key = prefix.as_deref().map(Key::user).transpose()?;
-    cluster.status().await?;
+    let status = cluster.status().await?;
     let began = oncekv_runtime::Stopwatch::start();
-    let bounds = Bounds { cluster, prefix: prefix.as_deref().unwrap_or_default(), can_move: !accept_bounds };
+    let bounds = Bounds {
+        cluster,
+        prefix: prefix.as_deref().unwrap_or_default(),
+        old_names: BTreeSet::new(),
+        can_move: !accept_bounds,
+    };
     let bar = progress("{spinner} {elapsed}: {msg}");
     let mut carrier = OverHttp {
         cluster,
@@ -60,6 +65,7 @@ pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cl
         bounds,
         bar,
         accept_bounds,
+        has_moves: status.formats().active >= Format::SEVENTH,
         have_all_gone: false,
         bounds_left: Ok(BTreeSet::new()),
     };
@@ -74,6 +80,7 @@ pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cl
         report.problems.push(match problem {
             Problem::Pieces(reason) => format!("large values may keep their pieces: {reason}"),
             Problem::Bases(span, reason) => format!("{} may keep earlier values: {reason}", describe(&span)),
+            Problem::OldNames(reason) => format!("moved values may keep their old names: {reason}"),
             Problem::UnknownNodes => {
                 "the list of nodes may be incomplete, as the cluster's own records can't be read".into()
             }
@@ -186,6 +193,7 @@ struct OverHttp<'a> {
     bounds: Bounds<'a>,
     bar: ProgressBar,
     accept_bounds: bool,
+    has_moves: bool,
     /// Then any bound that is noted afterwards is new, or its lookup has failed just then.
     have_all_gone: bool,
     /// Noted before the nodes erase too, since one that merges meanwhile may stay in their files.
@@ -221,7 +229,8 @@ fn in_words(error: impl Into<anyhow::Error>) -> String {
 }
 
 impl Carrier for OverHttp<'_> {
-    async fn collect_pieces(&mut self) -> Result<(), String> {
+    async fn collect_pieces(&mut self, old_names: &BTreeSet<Key>) -> Result<(), String> {
+        self.bounds.old_names.extend(old_names.iter().map(|key| key.name().into_owned()));
         let collected = patiently(async || collect_pieces(self.cluster, self.prefix.as_ref(), &self.bar).await)
             .await
             .map_err(in_words);
@@ -232,6 +241,14 @@ impl Carrier for OverHttp<'_> {
         }
         self.bounds_left = patiently(async || self.bounds.of_deleted_keys().await).await;
         collected
+    }
+
+    fn has_bounds_left(&self) -> bool {
+        !self.accept_bounds && !self.bounds_left.as_ref().is_ok_and(BTreeSet::is_empty)
+    }
+
+    fn has_moves(&self) -> bool {
+        self.has_moves
     }
 
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {

@@ -8,7 +8,6 @@ mod folders;
 mod heard_progress;
 mod index_room;
 mod lasting_routes;
-mod left_out;
 mod links;
 pub mod past_dates;
 mod peers;
@@ -83,7 +82,6 @@ pub struct Env {
     pub rules: RulesCopy,
     pub waiters: Waiters,
     pub change_waiters: ChangeWaiters,
-    pub left_out: left_out::LeftOut,
     pub read_rounds: ReadRounds,
     pub waits: Waits,
     pub past_dates: past_dates::PastDates,
@@ -136,7 +134,6 @@ impl Env {
             rules,
             waiters,
             change_waiters: ChangeWaiters::default(),
-            left_out: Default::default(),
             read_rounds: ReadRounds::default(),
             waits: Waits::default(),
             past_dates,

@@ -6,10 +6,9 @@
 use crate::{
     checks::Checks,
     cx::Cx,
-    replicas::receipts,
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, Shared, survive},
-    upkeep::has_orphans,
+    upkeep::{has_orphans, moves},
 };
 use oncekv_service::{Request, Response};
 use oncekv_storage::{Erasing, disk::Scope};
@@ -35,7 +34,7 @@ pub struct Purges {
 fn scope_of(prefix: Key) -> Scope {
     let bounds = (1..prefix.raw().len()).map(|len| Key::from_raw(&prefix.raw()[..len]).with_history());
     let spans = [Key::new(Space::Internal, ""), prefix.clone()].map(Span::prefix).into_iter().chain(bounds);
-    Scope::of(spans.collect(), receipts::bounds)
+    Scope::of(spans.collect())
 }
 
 impl Purges {
@@ -88,6 +87,10 @@ impl Purges {
         if !(self.catch_up().await? && self.apply_stored_entries().await) {
             let reason = "its replicas are behind, or still being moved; try again once `oncekv status` is healthy";
             return Ok(PurgeProgress::Failed(reason.into()));
+        }
+        // Each replica here has caught up, so they stand in for nothing.
+        if survive(moves::release(&self.cx, |_| async { Ok(true) }).await)?.is_none() {
+            return Ok(PurgeProgress::Failed("its disk is stalled".into()));
         }
         self.cx.env(|env| {
             env.renew_lasting_routes();

@@ -4,11 +4,13 @@ mod bases;
 mod bounds;
 mod local;
 mod names;
+mod old_names;
 mod rebase;
 mod unmarked;
 
 pub use bounds::trim;
 pub use local::Purges;
+pub use old_names::{erase_moves, list_moves};
 pub use unmarked::Unmarked;
 
 use crate::{cx::Cx, reads, recovery::ValueRepair, task::Served, upkeep::erase_tombstones, writes::Leader};
@@ -41,6 +43,7 @@ pub async fn step(
             RowKind::DirtyBundle => part.end,
             // Dropping the bases begins with a wait for these.
             RowKind::Intent => part.end,
+            RowKind::Move => old_names::erase_moves_from(cx, part).await?,
             RowKind::Receipt => names::drop_names(cx, part).await?,
         };
         if end == span.start {

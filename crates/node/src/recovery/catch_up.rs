@@ -7,7 +7,7 @@
 //! If the leader knows which keys were written after the last entry that was applied to them here, only those are compared.
 //! Likewise for the keys' [other rows](rows), of which a busy range has millions.
 
-use super::{kin, moved, repair::ValueRepair, snapshots::page_of_items};
+use super::{kin, moved, moved_away::Departures, repair::ValueRepair, snapshots::page_of_items};
 use crate::{
     cx::Cx,
     env::Env,
@@ -57,7 +57,7 @@ struct Copy {
     is_partial: Shared<bool>,
     /// `None` unless the range has kept versions.
     put_off: Option<Shared<PutOff>>,
-    /// Keys between which there was no room to [hand blobs on](moved). They stay as they are until a later copy.
+    /// Keys for which there was no room to [hand blobs on](moved), or to [retain](super::moved_away) them. They stay as they are until a later copy.
     waiting: BTreeSet<Key>,
 }
 
@@ -114,7 +114,9 @@ impl CatchUp {
         let since = since.filter(|_| changes_only.is_some());
         self.learn_routes(leader, self.cx.with(|replicas, _| split::passed_over(replicas, shape, &state))?).await?;
         let snapshot = moved::Source { leader, id: source, state: &state, since };
-        let (shape, waiting) = moved::hand_on(&self.cx, &self.repair, shape, snapshot).await?;
+        let mut departures = Departures::list(&self.cx, &self.repair, &snapshot).await?;
+        let (shape, mut waiting) = moved::hand_on(&self.cx, &self.repair, shape, snapshot, &mut departures).await?;
+        departures.retain_all(&self.cx, &mut waiting).await?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let shape = self.cx.with(|replicas, env| {
             split::commit_before_copy(replicas, env, &state);
@@ -131,10 +133,9 @@ impl CatchUp {
             None => self.copy_items(&copy, &copy.span).await?,
         };
         // A copy that was cut short may have been of a later snapshot.
-        for &kind in RowKind::ALL {
+        for kind in RowKind::of(&state.stamps) {
             self.copy_rows(&copy, kind, changes_only.as_ref().is_some_and(|it| lists_new_only(it, kind))).await?;
         }
-        self.cx.env(|env| env.left_out.keep_only(&copy.span, source));
         if copy.is_partial.with(|is_partial| *is_partial) {
             tracing::warn!(%range, "the index has no room for a copy of this range; delete keys, or add space");
             self.cx.sleep(REST_AFTER_NO_ROOM).await;
@@ -214,9 +215,6 @@ impl CatchUp {
 
     /// Takes the leader's items, and fetches the values that they need. The listing goes on from `next`.
     async fn adopt(&self, copy: &Copy, mut differences: Vec<Difference>, next: Option<&Key>) -> Served<()> {
-        let stamp_if_moved =
-            |(key, item): &Difference| Some((key.clone(), item.as_ref().filter(|it| it.may_have_moved())?.stamp()));
-        let moved = Vec::from_iter(differences.iter().filter_map(stamp_if_moved));
         if differences.extract_if(.., |(key, _)| copy.waiting.contains(key)).count() > 0 {
             copy.is_partial.with(|is_partial| *is_partial = true);
         }
@@ -241,9 +239,6 @@ impl CatchUp {
             }
             None => self.adopt_items(copy, differences).await?,
         };
-        if copy.is_partial.with(|is_partial| *is_partial) {
-            self.cx.env(|env| moved.into_iter().for_each(|(key, stamp)| env.left_out.note(key, stamp, copy.source)));
-        }
         needed.retain(|_| !copy.is_keys_only);
         let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
         // What finds no room is repaired later.
@@ -364,7 +359,7 @@ pub(super) async fn await_room(cx: &Cx, rows: usize) -> bool {
 fn lists_new_only(outline: &Outline, kind: RowKind) -> bool {
     match kind {
         RowKind::Tombstone => outline.deleted.is_empty(),
-        RowKind::DirtyBundle | RowKind::Intent => false,
+        RowKind::DirtyBundle | RowKind::Intent | RowKind::Move => false,
         RowKind::Receipt => outline.has_new_receipts_only == Some(true),
     }
 }

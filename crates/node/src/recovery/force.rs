@@ -241,7 +241,7 @@ async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
 
 /// Takes a member's rows of every kind but items.
 async fn gather_other_rows(repair: &ValueRepair, member: NodeId, span: &Span, remains: &mut Remains) -> Served<()> {
-    for &kind in RowKind::ALL {
+    for &kind in RowKind::ALL.iter().filter(|&&kind| kind != RowKind::Move) {
         let mut from = Some(Bytes::new());
         while let Some(start) = from {
             let op = Op::ListRemainingRows { span: span.clone(), from: start, kind: kind.named() };

@@ -15,6 +15,7 @@
 use super::{
     ValueRepair,
     catch_up::{await_room, in_steps},
+    moved_away::Departures,
 };
 use crate::{
     cx::Cx,
@@ -64,6 +65,7 @@ struct Handover<'a> {
     cx: &'a Cx,
     repair: &'a ValueRepair,
     source: Source<'a>,
+    departures: &'a mut Departures,
     target: Target,
     holders: Holders,
     /// Their keys hold blobs that others may yet take.
@@ -80,6 +82,7 @@ pub(super) async fn hand_on(
     repair: &ValueRepair,
     shape: Unique,
     source: Source<'_>,
+    departures: &mut Departures,
 ) -> Served<(Unique, BTreeSet<Key>)> {
     let RangeState { range, stamps, applied, .. } = source.state;
     let (own_end, after) = cx.with(|replicas, _| {
@@ -98,7 +101,7 @@ pub(super) async fn hand_on(
     let span = Span { end: own_end.max(range.span.end.clone()), ..range.span.clone() };
     let target = Target { range: range.id, shape, as_of: AsOf { generation: range.generation, index: applied.index } };
     let (holders, put_off, has_begun, waiting) = Default::default();
-    let mut handover = Handover { cx, repair, source, target, holders, put_off, has_begun, waiting };
+    let mut handover = Handover { cx, repair, source, departures, target, holders, put_off, has_begun, waiting };
     handover.find_holders(&span).await?;
     handover.go_through(span, after).await?;
     handover.finish().await?;
@@ -249,7 +252,10 @@ impl Handover<'_> {
         if !std::mem::replace(&mut self.has_begun, true) {
             self.begin(self.source.since)?;
         }
-        self.cx.with(|replicas, env| self.target.hand_on(replicas, env, step))
+        self.cx.with(|replicas, env| {
+            step.iter().try_for_each(|moved| self.departures.retain(replicas, env, &moved.key))?;
+            self.target.hand_on(replicas, env, step)
+        })
     }
 
     /// Has the replica own the keys of both its own span and the snapshot's.

@@ -183,7 +183,7 @@ impl Snapshots {
                     let mut names = rest.iter().map(|key| Bytes::copy_from_slice(key.raw()));
                     (names.by_ref().take(limit).collect(), names.next())
                 }),
-                RowKind::DirtyBundle | RowKind::Intent => None,
+                RowKind::DirtyBundle | RowKind::Intent | RowKind::Move => None,
                 RowKind::Receipt => receipts.map(|new| new.page(view, &span, &from, limit)).transpose()?,
             };
             match names {

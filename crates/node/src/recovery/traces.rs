@@ -39,7 +39,7 @@ pub(super) async fn gather(
             None => note_unlisted(repair, node, span, remains).await?,
         }
     }
-    remains.left_out = cx.env(|env| env.left_out.within(span));
+    remains.moves = super::moved_away::gather(cx, repair, span, [others, &[own_id]].concat()).await?;
     if complete_up_to.is_none() {
         note_unlisted(repair, own_id, span, remains).await?;
     }

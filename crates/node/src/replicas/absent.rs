@@ -10,13 +10,15 @@
 
 use oncekv_replication::{Bases, Footprint};
 use oncekv_storage::{Result, Store};
-use oncekv_types::{Key, LogIndex, RangeId, Version};
+use oncekv_types::{Key, LogIndex, Move, RangeId, Version};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Absent {
     /// The unapplied puts that came without their values, each with its range, index and key.
     unapplied: BTreeMap<Version, (RangeId, LogIndex, Key)>,
+    /// Those of them whose keys have been moved since, as the leader has said.
+    moved: BTreeMap<Version, Box<Move>>,
     /// The bases that wait for repair, and for which a delta has been refused.
     wanted: BTreeMap<Version, Prospect>,
 }
@@ -35,6 +37,14 @@ impl Absent {
         }
     }
 
+    pub fn note_move(&mut self, put: Version, moved: Option<Box<Move>>) {
+        self.moved.extend(moved.map(|moved| (put, moved)));
+    }
+
+    pub fn take_move(&mut self, put: Version) -> Option<Box<Move>> {
+        self.moved.remove(&put)
+    }
+
     pub fn note_leader_lacks(&mut self, version: Version) {
         if let Some(prospect) = self.wanted.get_mut(&version) {
             *prospect = Prospect::LeaderLacksIt;
@@ -44,6 +54,7 @@ impl Absent {
     /// `applied` gives how far a range has been applied, if it still has a replica here.
     pub fn forget_applied(&mut self, applied: impl Fn(RangeId) -> Option<LogIndex>) {
         self.unapplied.retain(|_, &mut (range, index, _)| applied(range).is_some_and(|applied| applied < index));
+        self.moved.retain(|put, _| self.unapplied.contains_key(put));
     }
 
     /// Whether the command is a delta that has to wait for its base. A base that is no longer the key's doesn't count:

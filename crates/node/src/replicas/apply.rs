@@ -96,6 +96,9 @@ pub(super) fn apply(
                 }
             }
         }
+        Command::EraseMoves { names, up_to } => {
+            names.iter().try_for_each(|name| super::moves::erase(env.store.writable(custody), name, up_to))?
+        }
         Command::EraseKept(keys) => Applying { replicas, env, range, as_of, time }.erase_kept(&keys)?,
         Command::CleanBundles(flags) => {
             let (store, start) = (env.store.writable(custody), &replica.range().span.start);

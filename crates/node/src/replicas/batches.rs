@@ -58,10 +58,7 @@ impl Applying<'_> {
                     self.carry_out(key, &intent, &as_of)?;
                 }
                 if !prepared.is_empty() {
-                    self.add_intent(
-                        &holder.home,
-                        &Intent { holder: holder.clone(), aim: Aim::Committed(prepared), keeping: None },
-                    );
+                    self.add_intent(&holder.home, &Intent::new(holder.clone(), Aim::Committed(prepared)));
                 }
             }
         }
@@ -80,7 +77,7 @@ impl Applying<'_> {
             }
         }
         for (staged, (from, item)) in borrowed() {
-            self.lock(staged, Intent { holder: holder.clone(), aim: Aim::Discard, keeping: None })?;
+            self.lock(staged, Intent::new(holder.clone(), Aim::Discard))?;
             let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(staged)?;
             let stamped = item.stamped.map(|stamped| Stamped { stamp, ..stamped });
             self.store(staged, old.as_deref(), Item { stamped, ..item.clone() }, Some(self.as_of), Place::default());
@@ -167,24 +164,24 @@ impl Applying<'_> {
 
     /// `None` if the key can keep no more versions.
     fn intent(&mut self, holder: &Holder, clause: &Clause, aim: Aim) -> Result<Option<Intent>> {
-        let Some(keep) = clause.keep.filter(|_| aim.changes()) else {
-            return Ok(Some(Intent { holder: holder.clone(), aim, keeping: None }));
-        };
+        let intent = Intent { moves_to: clause.moves_to.clone(), ..Intent::new(holder.clone(), aim) };
+        let Some(keep) = clause.keep.filter(|_| intent.aim.changes()) else { return Ok(Some(intent)) };
         let old = self.env.store.look_up_to_replace(&clause.key)?;
         // No blob has the batch's own name.
-        let marker = (!matches!(aim, Aim::Take(_))).then_some(holder.batch.0);
+        let marker = (!matches!(intent.aim, Aim::Take(_))).then_some(holder.batch.0);
         let keep = Keep { every_s: keep.every_s.filter(|_| !clause.is_transfer), ..keep };
         let keeping =
             self.plan_keeping(&clause.key, old.as_ref().map(|old| &old.item), (keep, &Default::default()), marker)?;
-        Ok(keeping.map(|keeping| Intent { holder: holder.clone(), aim, keeping: Some(keeping) }))
+        Ok(keeping.map(|keeping| Intent { keeping: Some(keeping), ..intent }))
     }
 
     fn carry_out(&mut self, key: &Key, intent: &Intent, as_of: impl Fn(Option<&Record>) -> Option<AsOf>) -> Result<()> {
-        let Intent { holder, aim, keeping } = intent;
+        let Intent { holder, aim, keeping, moves_to } = intent;
         match aim {
             Aim::Keep | Aim::Committed(_) => {}
             Aim::Give => keeping.iter().try_for_each(|keeping| self.keep_before_move(key, keeping))?,
             Aim::Discard | Aim::Delete => {
+                moves_to.iter().try_for_each(|to| self.note_departure(key, to))?;
                 let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(key)?;
                 // A move between ranges ends with such a delete.
                 old.iter().for_each(|old| self.env.store.writable(self.replicas.custody).note_passed_on(key, old));
@@ -207,6 +204,9 @@ impl Applying<'_> {
                 stamps.last_move = stamps.last;
                 let item = taking.item(&taken.item, stamps.last, keeping.as_ref());
                 stamps.marks_all_bases &= item.keeps_earlier() == item.has_moved_base();
+                if !taking.is_shared && !taking.from.is_staged() {
+                    self.note_rename(&taking.from, &taken, key, taking.version);
+                }
                 let give = if taking.is_shared { Self::share } else { Self::rename };
                 give(self, (&taking.from, &taken), key, old.as_deref(), item, as_of(old.as_deref()));
             }

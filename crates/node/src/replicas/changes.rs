@@ -198,7 +198,13 @@ impl Changes {
             {
                 break;
             }
-            entries.push(Entry { term: position.term, command: command.clone(), value: None, kept: false });
+            entries.push(Entry {
+                term: position.term,
+                command: command.clone(),
+                value: None,
+                kept: false,
+                moved: None,
+            });
         }
         entries.reverse();
         let after = group.position(LogIndex(group.applied().index.0 - entries.len() as u64));

@@ -96,7 +96,7 @@ impl Target {
                     changed.iter().try_for_each(|(key, _)| tombstones::take(store, key, |_| true).map(drop))?
                 }
                 // These are compared in full, unless none has changed or gone.
-                RowKind::DirtyBundle | RowKind::Intent | RowKind::Receipt => {}
+                RowKind::DirtyBundle | RowKind::Intent | RowKind::Move | RowKind::Receipt => {}
             }
         }
         Ok(())

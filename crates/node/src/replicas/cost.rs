@@ -2,13 +2,14 @@
 //!
 //! A command's own length says little: a move names two keys, and writes a whole row, or under a rule three.
 
-use super::{Replica, history, receipts, staging::KeyInstall};
+use super::{Replica, history, receipts, retained, staging::KeyInstall};
 use crate::{
     env::{Env, RECEIPT_BYTES},
     records::page,
 };
 use oncekv_replication::{
-    Action, BatchPhase, Command, EditCommand, Effect, Put, Resolution, SpanDeletion, StageCommand, WriteCommand,
+    Action, BatchPhase, Command, EditCommand, Effect, Put, Resolution, SpanDeletion, StageCommand, Surroundings,
+    WriteCommand,
 };
 use oncekv_storage::{Cost, Result, RowSize, Settings};
 use oncekv_types::{Fingerprint, Form, Key, RangeId, VersionId};
@@ -32,6 +33,7 @@ pub fn of(env: &Env, replica: &Replica, command: &Command) -> Result<Cost> {
         Command::Install(install) => sum.cost.row_bytes = install.row_bytes,
         Command::EraseKept(keys) => keys.iter().for_each(|key| sum.cost.row_bytes += removal_bytes(key)),
         Command::EraseTombstones { keys, .. } => keys.iter().for_each(|key| sum.row(key.raw().len())),
+        Command::EraseMoves { names, .. } => names.iter().for_each(|name| sum.row(minicbor::len(name))),
         Command::CleanBundles(flags) => flags.iter().for_each(|_| sum.row(replica.range().span.start.raw().len())),
         Command::Anonymize(names) => {
             sum.cost.lasts = true;
@@ -99,7 +101,13 @@ pub fn install_bytes(KeyInstall { is_dropped, taken, restamped, .. }: &KeyInstal
 pub fn transfer_bytes(env: &Env, from: &Key, to: &Key, row_bytes: u64) -> u64 {
     let size = RowSize { row_bytes, disk_bytes: 0 };
     let kept = |key| env.keep(key).map(|_| size);
-    item_bytes(to, size) + deletion_bytes(from, kept(from)) + kept(to).map_or(0, |size| item_bytes(to, size))
+    let replaced_bytes = kept(to).map_or(0, |size| item_bytes(to, size));
+    item_bytes(to, size) + deletion_bytes(from, kept(from)) + replaced_bytes + move_bytes(from, to)
+}
+
+/// Of a move's record, which has both names twice.
+fn move_bytes(from: &Key, to: &Key) -> u64 {
+    ROW_BYTES + 2 * (from.raw().len() + to.raw().len()) as u64
 }
 
 /// What a delete that keeps a version adds to the merged index: a marker, a tombstone, and a little in the version's own row.
@@ -196,6 +204,14 @@ impl<'a> Sum<'a> {
         }
     }
 
+    /// A short index drops the record at once, unless a member is away.
+    fn record_move(&mut self, from: &Key, to: &Key) {
+        self.cost.row_bytes += move_bytes(from, to);
+        if self.replica.range().nodes().any(|node| node != self.env.id && !self.env.peers.is_up(node)) {
+            self.grow(move_bytes(from, to), None);
+        }
+    }
+
     fn write(&mut self, write: &WriteCommand) -> Result<()> {
         let key = &write.key;
         write.idempotency_key.iter().for_each(|text| self.row(key.raw().len() + text.len() + RECEIPT_BYTES));
@@ -271,6 +287,16 @@ impl<'a> Sum<'a> {
                     self.cost.row_bytes += item_bytes(key, size);
                     self.store(key, size, false)?;
                 }
+            }
+            match (deed, &clause.moves_to) {
+                (Deed::Take(from), _) if !from.is_staged() => self.record_move(from, key),
+                (_, Some(to)) => {
+                    self.record_move(key, &to.key);
+                    // Its intent has the new name too, and a member that lacks that retains the value.
+                    self.cost.row_bytes += move_bytes(key, &to.key) + retained::ROW_BYTES;
+                    self.cost.row_bytes += item_bytes(key, self.size(key)?) + removal_bytes(key);
+                }
+                _ => {}
             }
             let growth_bytes = match deed {
                 Deed::Give(_) if keeps => item_bytes(key, self.size(key)?),

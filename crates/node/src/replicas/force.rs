@@ -6,7 +6,7 @@ use super::{
     dirty, intents, merged_histories, other_logs,
     remains::{Remains, precedes},
     replica::{Phase, Replica},
-    rows, settle, spares,
+    retained, rows, settle, spares,
     standing::Title,
     table::{NEVER_AGAIN, Replicas},
     watchers::Fate,
@@ -88,6 +88,8 @@ pub fn refound(
         }
         remains.name_outdated(env.store.view(), &lost.span)?;
     }
+    let returns = retained::plan_returns(replicas, env.store.view(), &lost.span)?;
+    remains.name_missed_moves(replicas, env.store.view())?;
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
         generation = generation.max(other.generation);
@@ -105,6 +107,7 @@ pub fn refound(
     }
     let mixes_copies = is_merged || !remains.older.is_empty();
     give_up_missing_values(replicas, env, &lost.span, remains)?;
+    retained::give_back(replicas, env, returns, remains)?;
     if mixes_copies {
         let setbacks = merged_histories::mend(env.store.writable(replicas.custody), &lost.span)?;
         setbacks.into_iter().for_each(|(key, setback)| remains.note(key, setback));
@@ -188,7 +191,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         has_had_expiries: true,
         has_kept,
         row_horizons: (known.tracks_histories() || env.formats.active() >= oncekv_types::Format::SEVENTH)
-            .then_some(oncekv_types::RowHorizons { history: last, staged: last, has_staged }),
+            .then_some(oncekv_types::RowHorizons { history: last, staged: last, has_staged, has_moves: true }),
         greatest_order: greatest_order.filter(|order| *order >= last),
         // With any serial, a leader reads the rules before it takes a write.
         rules: match crate::env::revived_rules::must_stay_noted(known.rules, env) {
@@ -323,6 +326,7 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             Command::Barrier
             | Command::Check(_)
             | Command::CleanBundles(_)
+            | Command::EraseMoves { .. }
             | Command::KeepBasesInPlace(_)
             | Command::NoteBasesMarked { .. } => false,
             Command::Reconfigure { .. }

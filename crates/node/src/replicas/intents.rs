@@ -12,7 +12,7 @@ use super::{
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_replication::{BatchPhase, WriteCommand};
 use oncekv_storage::{Located, NodeTable, Result, Store, View};
-use oncekv_types::{BatchId, Item, Key, LogIndex, Span, Stamp, Stamped, Stamps, Version, format};
+use oncekv_types::{BatchId, Destination, Item, Key, LogIndex, Span, Stamp, Stamped, Stamps, Version, format};
 use oncekv_wire::Holder;
 use std::collections::BTreeMap;
 
@@ -25,6 +25,9 @@ pub struct Intent {
     /// If the key changes under a rule.
     #[n(2)]
     pub keeping: Option<Keeping>,
+    /// Format 7. If it deletes the source of a move.
+    #[n(3)]
+    pub moves_to: Option<Box<Destination>>,
 }
 
 /// What becomes of a key if its intent's batch commits.
@@ -91,6 +94,15 @@ impl Aim {
 }
 
 impl Intent {
+    pub fn new(holder: Holder, aim: Aim) -> Self {
+        Self { holder, aim, keeping: None, moves_to: None }
+    }
+
+    /// Whether it gives its key this version.
+    pub fn takes(&self, version: Version) -> bool {
+        matches!(&self.aim, Aim::Take(taking) if taking.version == version)
+    }
+
     fn name(&self, key: &Key) -> Vec<u8> {
         if let Aim::Committed(_) = self.aim { decision_name(&self.holder) } else { filed_under(key, &[]) }
     }
@@ -198,9 +210,7 @@ pub(super) fn mend_staged(store: &mut Store, span: &Span) -> Result<()> {
     for key in view.keys(span).filter(|key| key.as_ref().map_or(true, Key::is_staged)) {
         let key = key?;
         match takers.remove(&key) {
-            Some(holder) => {
-                add(store, &mut Stamps::default(), &key, &Intent { holder, aim: Aim::Discard, keeping: None })
-            }
+            Some(holder) => add(store, &mut Stamps::default(), &key, &Intent::new(holder, Aim::Discard)),
             None => view.item(&key)?.iter().for_each(|record| store.delete(&key, record)),
         }
     }
@@ -241,11 +251,7 @@ mod tests {
         let (mut golden, holder) = (Golden::default(), Holder { batch: BatchId(UNIQUE), home: key() });
         let taking =
             Taking { from: key(), version: UNIQUE, modified_unix_ms: 1, stamped: Stamped::default(), is_shared: false };
-        golden.record(minicbor::bytes::ByteVec::from(decision_name(&holder))).record(Intent {
-            holder,
-            aim: Aim::Keep,
-            keeping: None,
-        });
+        golden.record(minicbor::bytes::ByteVec::from(decision_name(&holder))).record(Intent::new(holder, Aim::Keep));
         golden.variants([
             Aim::Keep,
             Aim::Discard,

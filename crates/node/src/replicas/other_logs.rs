@@ -19,7 +19,13 @@ pub fn list(replicas: &Replicas, env: &Env, range: RangeId, mut after: LogIndex)
     if let Some(group) = replicas.get(range).map(|own| own.group()) {
         after = after.max(group.applied().index);
         for (position, command) in group.entries_after(after).take(env.settings.step_keys) {
-            entries.push(Entry { term: position.term, command: command.clone(), value: None, kept: false });
+            entries.push(Entry {
+                term: position.term,
+                command: command.clone(),
+                value: None,
+                kept: false,
+                moved: None,
+            });
             bytes += command.len() as u64;
             if bytes >= env.settings.message_bytes {
                 break;

@@ -52,6 +52,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
                             break;
                         }
                     }
+                    replicas.absent.note_move(proposal.id, entry.moved.take());
                     replicas.absent.note(range, index, proposal.id, &footprint, entry.value.is_some());
                     if !footprint.keys.is_empty() {
                         drop(footprint);

@@ -16,7 +16,7 @@ use super::{
     absences::Absences,
     history,
     merged_histories::{self, Stopgaps},
-    receipts,
+    moves, receipts,
     rows::NamedRow,
     table::Replicas,
     tombstones,
@@ -29,7 +29,9 @@ use bytes::Bytes;
 use oncekv_replication::WriteCommand;
 use oncekv_service::{Response, Setback, Setbacks};
 use oncekv_storage::{Located, Place, Record, Result, Store, View};
-use oncekv_types::{AsOf, Item, Key, NodeId, Outcome, Span, Stamp, Stamps, Tombstone, Version, format::Malformed};
+use oncekv_types::{
+    AsOf, Item, Key, Move, NodeId, Outcome, Span, Stamp, Stamps, Tombstone, Version, format::Malformed,
+};
 use oncekv_wire::{Origin, Receipt, RowKind};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,8 +61,8 @@ pub struct Remains {
     pub unlisted: BTreeSet<(NodeId, Key)>,
     /// Where no copies are merged: the other survivors' keys that were written after the kept copy's last applied entry.
     pub later: BTreeMap<Key, Stamp>,
-    /// The stamps of moved items for which a copy here has had no room.
-    pub left_out: Vec<(Key, Stamp)>,
+    /// The survivors' records of moves into the range.
+    pub moves: Vec<Move>,
     /// Blobs that are missing here, and that another survivor has.
     pub elsewhere: BTreeSet<Version>,
     /// What each key goes back to, should its blobs be nowhere. Another survivor has that item's.
@@ -178,6 +180,7 @@ impl Remains {
                 },
                 // Collectors walk all bundles after a recovery.
                 RowKind::DirtyBundle => {}
+                RowKind::Move => unreachable!("the kept copy keeps its own"),
                 RowKind::Intent => self.intents.push((name, row)),
                 // None is stored, since no reader of changes gets past a recovery.
                 RowKind::Tombstone => {
@@ -368,17 +371,22 @@ impl Remains {
                 self.note(key, Setback::Removed);
             }
         }
-        for (key, stamp) in std::mem::take(&mut self.left_out) {
-            match view.item(&key)? {
-                None => self.note(key, Setback::Removed),
-                Some(own) if own.item.stamp() < stamp => self.note(key, Setback::Older),
-                Some(_) => {}
-            }
-        }
         for (key, stamp) in std::mem::take(&mut self.later) {
             if stamp > self.stamps.last {
                 let setback = if view.item(&key)?.is_some() { Setback::Older } else { Setback::Removed };
                 self.note(key, setback);
+            }
+        }
+        Ok(())
+    }
+
+    /// Names the new keys of the moves that the range has missed. Call it while the range's replica is still here.
+    pub(super) fn name_missed_moves(&mut self, replicas: &Replicas, view: &View) -> Result<()> {
+        for moved in std::mem::take(&mut self.moves) {
+            let is_deleted = self.absences.deletes.get(&moved.to.key) >= Some(&moved.stamp);
+            if !is_deleted && !moves::has_arrived(replicas, view, &moved)? {
+                let setback = if view.item(&moved.to.key)?.is_some() { Setback::Older } else { Setback::Removed };
+                self.note(moved.to.key, setback);
             }
         }
         Ok(())

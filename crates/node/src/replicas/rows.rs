@@ -17,6 +17,7 @@ fn table(kind: RowKind) -> NodeTable {
         RowKind::Tombstone => NodeTable::Tombstones,
         RowKind::DirtyBundle => NodeTable::DirtyBundles,
         RowKind::Intent => NodeTable::Intents,
+        RowKind::Move => NodeTable::Moves,
         RowKind::Receipt => NodeTable::Receipts,
     }
 }
@@ -25,14 +26,14 @@ fn table(kind: RowKind) -> NodeTable {
 fn bounds(kind: RowKind, span: &Span) -> (Vec<u8>, Vec<u8>) {
     match kind {
         RowKind::Tombstone => (span.start.raw().into(), span.end.raw().into()),
-        RowKind::DirtyBundle | RowKind::Intent | RowKind::Receipt => receipts::bounds(span),
+        RowKind::DirtyBundle | RowKind::Intent | RowKind::Move | RowKind::Receipt => receipts::bounds(span),
     }
 }
 
 pub(super) fn owner(kind: RowKind, name: &[u8]) -> Key {
     match kind {
         RowKind::Tombstone => Key::from_raw(name),
-        RowKind::DirtyBundle | RowKind::Intent | RowKind::Receipt => receipts::owner(name),
+        RowKind::DirtyBundle | RowKind::Intent | RowKind::Move | RowKind::Receipt => receipts::owner(name),
     }
 }
 

@@ -83,6 +83,8 @@ pub struct Replicas {
     pub(super) briefs: Briefs,
     pub(super) client_bytes: u64,
     pub(super) fork: Option<Fork>,
+    /// Whether there may be [retained](super::retained) values that nobody is looking at.
+    pub may_retain: bool,
     /// In order. Each entry is looked up a dozen times, so it is hashed.
     by_range: IndexMap<RangeId, Box<Replica>, FxBuildHasher>,
     /// Those that own keys, by their first.
@@ -106,6 +108,7 @@ impl Replicas {
         Self {
             custody,
             holds: Holds::default(),
+            may_retain: false,
             leftovers: Leftovers::default(),
             absent: Absent::default(),
             fates: Fates::default(),

@@ -7,7 +7,7 @@ use super::{
     guesses::Certainty,
     history,
     intents::{self, Aim, Intent},
-    mirror, receipts,
+    mirror, receipts, retained,
     table::Replicas,
     tombstones,
     watchers::Fate,
@@ -42,6 +42,9 @@ pub(super) fn too_many_versions(keep: Option<Keep>, outcome: Outcome) -> Fate {
 
 impl Applying<'_> {
     pub fn write(&mut self, version: Version, mut write: Box<WriteCommand>, place: Place) -> Result<Fate> {
+        if let Some(moved) = self.replicas.absent.take_move(version) {
+            retained::add_ahead(self.replicas, self.env, &moved)?;
+        }
         let store = self.env.store.writable(self.replicas.custody);
         let replica = self.replicas.at(self.range);
         let body = write.body();
@@ -75,7 +78,7 @@ impl Applying<'_> {
                 |old| certainty.as_of(Some(old)),
             )?),
             Action::Stage { put, batch } => {
-                self.lock(&write.key, Intent { holder: batch.holder, aim: Aim::Discard, keeping: None })?;
+                self.lock(&write.key, Intent::new(batch.holder, Aim::Discard))?;
                 self.change(version, &mut write, (Action::Put(put), body), &certainty, place)?
             }
             Action::StageRow(stage) => self.stage_row(version, &write.key, *stage, &certainty, place)?,

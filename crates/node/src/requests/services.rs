@@ -18,14 +18,15 @@ use crate::{
     scheduler::Caller,
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
-    upkeep::bundles,
+    upkeep::{bundles, moves},
     writes::{Attempt, Forwarder, Leader, batches, rules, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use oncekv_codec::Encoded;
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    BatchOutcome, Cursor, CutRequest, Error, Format, Formats, Key, NameHash, NodeId, Outcome, SnapshotId, Span,
+    BatchOutcome, Cursor, CutRequest, Error, Format, Formats, Key, MoveName, NameHash, NodeId, Outcome, SnapshotId,
+    Span,
 };
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
@@ -157,11 +158,16 @@ impl Services {
             Request::GetStored { ref key, .. } => (key.clone(), Who::Reader),
             Request::TrimRange(ref bound) => (bound.clone(), Who::Leader),
             Request::AbsorbRange(_) => (Key::default(), Who::Leader),
-            Request::Install(_) | Request::NoteBlind { .. }
+            Request::Install(_) | Request::NoteBlind { .. } | Request::EraseMoves(_)
                 if self.cx.env(|env| env.formats.active() < Format::SEVENTH) =>
             {
                 return Err(Error::Unavailable.into());
             }
+            Request::ListMoves { end, .. } if self.cx.env(|env| env.formats.active() < Format::SEVENTH) => {
+                return Ok(Response::Moves { names: Vec::new(), next: MoveName { from: end, to: Key::default() } });
+            }
+            Request::ListMoves { ref first, .. } => (first.from.clone(), Who::Reader),
+            Request::EraseMoves(ref names) => (names.first().cloned().unwrap_or_default().from, Who::Leader),
             Request::Install(ref install) => (install.from.clone(), Who::Leader),
             Request::FenceMirrors(ref span) | Request::NoteBlind { ref span, .. } => (span.start.clone(), Who::Leader),
             Request::Receipt { ref key, .. } => (key.clone(), Who::Reader),
@@ -322,6 +328,8 @@ impl Services {
                 Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))
             }
             Op::OpenBatches(span) => recovery::list_open_batches(&self.cx, span).await,
+            Op::Whereabouts(to) => Box::pin(moves::whereabouts(&self.cx, to)).await,
+            Op::MovesInto { span, first } => Box::pin(recovery::list_moves_into(&self.cx, span, first)).await,
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
             Op::ListRemainingRows { span, from, kind } => {
                 recovery::list_remaining_rows(&self.cx, kind.unwrap_or_default(), span, from).await
@@ -401,6 +409,10 @@ impl Services {
                         .await?;
                 Ok(Response::PurgeStep(step, left))
             }
+            Request::ListMoves { first, end, targets } => {
+                Box::pin(purge::list_moves(&self.cx, first, end, targets)).await
+            }
+            Request::EraseMoves(names) => Box::pin(purge::erase_moves(&self.cx, names)).await.map(Response::Step),
             Request::NoteRules { span, serial } => {
                 Box::pin(rules::note(&self.cx, &self.router, span, serial)).await.map(Response::Step)
             }

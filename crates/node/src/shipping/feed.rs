@@ -5,11 +5,11 @@
 
 use crate::{
     env::Env,
-    replicas::{Replica, Replicas, intents, steer},
+    replicas::{Replica, Replicas, intents, moves, steer},
 };
 use oncekv_replication::Proposal;
 use oncekv_storage::{Reading, Result, disk::JobId};
-use oncekv_types::{Key, LogIndex, NodeId, Position, RangeId, Value, Version};
+use oncekv_types::{Key, LogIndex, NodeId, Position, RangeId, Stamp, Value, Version};
 use oncekv_wire::{Body, Entry, GroupMessage, Message, RELAY_TERM};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -146,6 +146,10 @@ impl Parcel {
             if let Some(located) = located {
                 wanted.push(located);
                 unread.push((at, key, version));
+            } else if replicas.get(range).is_some_and(|own| own.stamps().has_moves())
+                && let Some(time) = Proposal::decode(&entries[at].command).and_then(|it| it.time)
+            {
+                entries[at].moved = moves::any_since(store.view(), &key, Stamp::at(time.cluster))?.map(Box::new);
             }
         }
         self.puts = unread;

@@ -1,13 +1,25 @@
 //! One step in erasing rows through a range's log.
 
-use crate::{cx::Cx, replicas::Fate, task::Served};
+use crate::{
+    cx::Cx,
+    env::Env,
+    replicas::{Fate, Replica},
+    task::Served,
+};
 use oncekv_replication::Command;
-use oncekv_types::{Error, Key, Limit};
+use oncekv_types::{Error, Key, Limit, Span};
 use std::time::Duration;
 
 /// For the keys in one entry.
 pub const ENTRY_BYTES: usize = 64 << 10;
 const ROOM_WITHIN: Duration = Duration::from_secs(3);
+
+pub fn led_spans(cx: &Cx, is_wanted: impl Fn(&Replica, &Env) -> bool) -> Vec<Span> {
+    cx.with(|replicas, env| {
+        let led = replicas.iter().filter(|own| own.group().is_leader() && own.stamps().have_begun());
+        led.filter(|own| is_wanted(own, env)).map(|own| own.range().span.clone()).collect()
+    })
+}
 
 /// In the range that has `start`, which must be led here.
 pub async fn commit(cx: &Cx, start: &Key, command: Command) -> Served<()> {

@@ -4,6 +4,7 @@ mod ageing;
 pub mod bundles;
 mod erasure;
 mod expiry;
+pub mod moves;
 mod orphans;
 mod survey;
 mod tombstones;
@@ -12,4 +13,6 @@ pub use ageing::age_receipts;
 pub use expiry::{compare_clocks_forever, expire_forever};
 pub use orphans::{Orphans, has_orphans};
 pub use survey::survey_forever;
-pub use tombstones::{erase_some as erase_tombstones, expire_tombstones_forever};
+pub use tombstones::{
+    erase_listed as erase_listed_tombstones, erase_some as erase_tombstones, expire_tombstones_forever,
+};

@@ -1,10 +1,9 @@
 //! A leader has tombstones erased: once they are older than `changes.keep`, when an index needs their room, and for a purge.
 
-use super::erasure::{ENTRY_BYTES, await_room, commit};
+use super::erasure::{ENTRY_BYTES, await_room, commit, led_spans};
 use crate::{
     cx::Cx,
-    env::Env,
-    replicas::{Replica, tombstones},
+    replicas::tombstones,
     scans::point_lag,
     task::{Served, survive},
 };
@@ -42,13 +41,6 @@ pub async fn expire_tombstones_forever(cx: Cx) -> Served<()> {
     }
 }
 
-fn led_spans(cx: &Cx, is_wanted: impl Fn(&Replica, &Env) -> bool) -> Vec<Span> {
-    cx.with(|replicas, env| {
-        let led = replicas.iter().filter(|own| own.group().is_leader() && own.stamps().have_begun());
-        led.filter(|own| is_wanted(own, env)).map(|own| own.range().span.clone()).collect()
-    })
-}
-
 async fn erase_all(cx: &Cx, mut span: Span, is_due: impl Fn(&Tombstone) -> bool + Copy + Send + 'static) -> Served<()> {
     while !span.is_empty() {
         span.start = erase_some(cx, span.clone(), is_due).await?;
@@ -65,16 +57,21 @@ pub async fn erase_some(cx: &Cx, span: Span, is_due: impl Fn(&Tombstone) -> bool
         cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, step_keys, is_due))).await??;
     // What follows may wait for a merge, whose replaced tables this would keep.
     drop(view);
-    let Some(up_to) = due.iter().map(|(_, stamp)| *stamp).max() else { return Ok(next) };
-    await_room(cx, &start, due.len()).await?;
     // The purge of `ada/` takes the key `ada` by itself. Any span that has that key lies in a folder above `ada/`.
     let folder = match due.iter().all(|(key, _)| *key == start || *key == start.history_tombstone()) {
         true => FolderDigest::around(&Span::prefix(Key::from_raw(&[start.raw(), b"/"].concat()))),
         false => around,
     };
+    erase_listed(cx, &start, due, folder).await.map(|()| next)
+}
+
+/// They all lie in that folder, and in the range that has `start`.
+pub async fn erase_listed(cx: &Cx, start: &Key, due: Vec<(Key, Stamp)>, folder: FolderDigest) -> Served<()> {
+    let Some(up_to) = due.iter().map(|(_, stamp)| *stamp).max() else { return Ok(()) };
+    await_room(cx, start, due.len()).await?;
     let folder = (folder != FolderDigest::default()).then_some(folder);
     let command = Command::EraseTombstones { keys: due.into_iter().map(|(key, _)| key).collect(), up_to, folder };
-    commit(cx, &start, command).await.map(|()| next)
+    commit(cx, start, command).await
 }
 
 /// The first that are due, and where to go on.

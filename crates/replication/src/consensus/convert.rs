@@ -60,6 +60,7 @@ pub fn from_raft(message: Message) -> Option<Body> {
                 command: entry.data,
                 value: None,
                 kept: false,
+                moved: None,
             });
             Body::Append { after: position, commit: LogIndex(message.commit), entries: entries.collect() }
         }

@@ -23,6 +23,7 @@ impl Consensus {
             command: command.clone(),
             value: None,
             kept: false,
+            moved: None,
         };
         let entries = later.map(entry).collect();
         self.say_in_term(to, RELAY_TERM, Body::Append { after, commit: self.committed(), entries });

@@ -79,14 +79,6 @@ impl Index {
         self.earlier.fill(self.rows.clone());
     }
 
-    pub fn forget_earlier_rows_of(&mut self, scope: &oncekv_storage::disk::Scope) {
-        let covers = |(key, row): &(Bytes, Bytes)| scope.covers(key, Some(row));
-        for earlier in &mut self.earlier {
-            let others = std::mem::take(earlier).into_iter().filter(|row| !covers(row));
-            *earlier = others.chain(self.rows.clone().into_iter().filter(covers)).collect();
-        }
-    }
-
     /// Keys and values, with those that are only remembered.
     pub fn all_rows_ever(&self) -> impl Iterator<Item = &Bytes> {
         self.earlier.iter().chain([&self.rows]).flat_map(|rows| rows.keys().chain(rows.values()))

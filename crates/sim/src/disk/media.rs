@@ -254,8 +254,8 @@ impl Media {
                     self.sync_metadata();
                 })
             }
-            Job::Erase(scope) => {
-                Arc::make_mut(&mut self.index).forget_earlier_rows_of(&scope);
+            Job::Erase(_) => {
+                Arc::make_mut(&mut self.index).forget_earlier_rows();
                 Arc::make_mut(&mut self.index).merge();
                 Ok(())
             }

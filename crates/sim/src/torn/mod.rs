@@ -147,12 +147,7 @@ impl Run {
                     self.coverage.hit(if goes_on { "index: a merge half done" } else { "index: a merge ended" });
                 }
                 7 if self.dice.chance(50) => {
-                    // A row's first byte is its table's. A scope covers only a part of `q`, the tombstones.
-                    let [start, end] =
-                        [self.draw_key(), self.draw_key()].map(|row| oncekv_types::Key::from_raw(&row[1..]));
-                    let scope = oncekv_storage::disk::Scope::of(vec![oncekv_types::Span { start, end }], |_| {
-                        Default::default()
-                    });
+                    let scope = oncekv_storage::disk::Scope::of(Vec::new());
                     _ = stepped.index.erase(&scope).inspect_err(|error| self.excuse(error));
                 }
                 7 => _ = stepped.index.compact().inspect_err(|error| self.excuse(error)),

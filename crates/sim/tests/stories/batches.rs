@@ -3,6 +3,7 @@
 mod borrowing;
 mod copies;
 mod faults;
+mod missed;
 mod old_keys;
 mod stale_halves;
 

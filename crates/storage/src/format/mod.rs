@@ -8,6 +8,7 @@
 //! | `c` | | the last checkpoint |
 //! | `g` | range | its durable vote and unapplied entries |
 //! | `k` | key | its item, and where its blobs are |
+//! | `l` | any | the node's records of moves |
 //! | `m` | key | nothing: one of its blobs waits for repair |
 //! | `n` | any | the node's own state |
 //! | `o` | any | the node's intents and decisions of open batches |
@@ -48,6 +49,7 @@ pub enum Table {
     Checkpoint = b'c' as isize,
     Logs = b'g' as isize,
     Items = b'k' as isize,
+    Moves = b'l' as isize,
     Damaged = b'm' as isize,
     Node = b'n' as isize,
     /// These three follow the node's state. So while they are empty, damage that spans them costs no more for that.
@@ -71,6 +73,7 @@ pub enum NodeTable {
     DirtyBundles,
     Tombstones,
     Receipts,
+    Moves,
 }
 
 impl From<NodeTable> for Table {
@@ -81,6 +84,7 @@ impl From<NodeTable> for Table {
             NodeTable::DirtyBundles => Self::DirtyBundles,
             NodeTable::Tombstones => Self::Tombstones,
             NodeTable::Receipts => Self::Receipts,
+            NodeTable::Moves => Self::Moves,
         }
     }
 }

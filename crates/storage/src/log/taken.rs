@@ -33,7 +33,7 @@ impl Taken {
             live.filter(|&extent| !loss.touches_extent(extent)).for_each(|extent| taken.note(extent));
         }
         if segments.iter().any(|&segment| loss.touches_extents_of(segment)) {
-            for row in index.view().items(&Span::all()) {
+            for row in index.view().items(&Span::stored()) {
                 let (key, record) = row?;
                 if !loss.touches_item(&key) {
                     record.slots().flat_map(|slot| slot.place.extents()).for_each(|&extent| taken.note(extent));

@@ -55,7 +55,7 @@ impl Store {
     fn audit_items(&self) -> Result<BTreeMap<Extent, Key>, String> {
         let (mut live, mut missing) = (BTreeMap::new(), Vec::new());
         let (mut flagged, mut shared) = (BTreeSet::new(), BTreeMap::new());
-        for row in self.view().items(&Span::all()) {
+        for row in self.view().items(&Span::stored()) {
             let (key, record) = row.map_err(|error| error.to_string())?;
             for slot in record.slots().filter(|slot| slot.is_shared) {
                 let name = owners::name_of(slot).ok_or(format!("{key:?} shares {slot:?}"))?;
@@ -77,7 +77,7 @@ impl Store {
         if owners::borrowed_bytes(self.view()) != Ok(self.health.borrowed_bytes()) {
             return Err(format!("{} bytes count as borrowed, and their rows differ", self.health.borrowed_bytes()));
         }
-        let listed = self.index.needing_repair(&Span::all(), usize::MAX).map_err(|error| error.to_string())?;
+        let listed = self.index.needing_repair(&Span::stored(), usize::MAX).map_err(|error| error.to_string())?;
         match missing == listed && missing.len() as u64 == self.health.missing_keys() {
             true => Ok(live),
             false => Err(format!("{missing:?} need repair, not {} keys: {listed:?}", self.health.missing_keys())),

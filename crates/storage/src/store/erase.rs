@@ -9,7 +9,7 @@
 //! | In the journal | All that replay doesn't need is overwritten |
 //! | In the index's tables | They are rewritten |
 //!
-//! Rows outside its [`Scope`] are left alone, and so are most pins. Nothing tells whose a dead blob was, so it visits each segment that has any.
+//! Most pins outside its [`Scope`] are left alone. Nothing tells whose a dead blob was, so it visits each segment that has any.
 //!
 //! Each step is safe to crash in. Nothing is remembered of an erasure, so after a crash it has to begin again.
 

@@ -33,6 +33,7 @@ pub fn prepare() -> Box<Prepare> {
         read: Some(UNIQUE),
         is_transfer: false,
         marks_base: false,
+        moves_to: None,
         keep: None,
         read_version: None,
     };

@@ -2,6 +2,7 @@
 
 mod batches;
 mod messages;
+mod moves;
 mod placement;
 mod requests;
 mod room;

@@ -57,7 +57,7 @@ fn envelopes() {
 fn groups() {
     use FollowerState::*;
     let (mut golden, commit, last) = (Golden::default(), POSITION, OTHER_POSITION);
-    let entries = vec![Entry { term: Term(1), command: "c".into(), value: Some(value()), kept: true }];
+    let entries = vec![Entry { term: Term(1), command: "c".into(), value: Some(value()), kept: true, moved: None }];
     let asker_was = Incarnation::first(Epoch(4));
     let log = LogState { last, commit, changing: vec![ReplicaId(3)], asker_was, has_gap: false };
     golden.variants([InDoubt, CatchingUp, Repairing, Sound, StandingIn]).variants([
@@ -155,6 +155,8 @@ fn calls() {
         Op::Ruling { holder: crate::batches::holder(), is_final: true },
         Op::Resolve { batch: oncekv_types::BatchId(UNIQUE), is_committed: true, key: key() },
         Op::OpenBatches(span()),
+        Op::Whereabouts(crate::moves::destination()),
+        Op::MovesInto { span: span(), first: crate::moves::name() },
         Op::Encode { key: key(), version: UNIQUE, value: value() },
     ]);
     insta::assert_snapshot!(golden);
@@ -220,7 +222,13 @@ fn replies() {
         Reply::Routes(vec![route()]),
         Reply::Unapplied {
             after: LogIndex(1),
-            entries: vec![oncekv_wire::Entry { term: Term(2), command: "c".into(), value: None, kept: false }],
+            entries: vec![oncekv_wire::Entry {
+                term: Term(2),
+                command: "c".into(),
+                value: None,
+                kept: false,
+                moved: None,
+            }],
         },
         Reply::Report(report()),
         Reply::Verdict(Verdict::Void),
@@ -240,6 +248,8 @@ fn replies() {
         Reply::ValuesAtHand(vec![Some(value()), None]),
         Reply::Ruling(oncekv_wire::Ruling::Open),
         Reply::Keys(vec![key()]),
+        Reply::Whereabouts { stamp: Some(oncekv_types::Stamp(3)), next: Some(crate::moves::destination()) },
+        Reply::Moves { moves: vec![crate::moves::moved()], next: crate::moves::name() },
         Reply::Serial(1),
         Reply::Encoded { blob: value(), form: oncekv_types::Form::Compressed { stored: value().fingerprint() } },
     ]);

@@ -155,6 +155,12 @@ fn requests() {
         Request::Batch(crate::batches::batch()),
         Request::DropBases(span()),
         Request::PurgeStep { span: span(), is_covered: true },
+        Request::ListMoves {
+            first: crate::moves::name(),
+            end: key(),
+            targets: oncekv_types::MoveTargets { spans: vec![span()], checksums: [1].into() },
+        },
+        Request::EraseMoves(vec![crate::moves::name()]),
         Request::NoteRules { span: span(), serial: 1 },
         Request::AcceptClocks,
         Request::AcceptLeap,
@@ -317,6 +323,7 @@ fn answers() {
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
         Response::PurgeStep(Step { keys: 1, next: key() }, oncekv_types::VersionsLeft { versions: 2, deleted_keys: 3 }),
+        Response::Moves { names: vec![crate::moves::name()], next: Default::default() },
         Response::Batched(oncekv_types::BatchOutcome::GuardFailed),
         Response::DirtyBundles(oncekv_types::DirtyBundles {
             flags: vec![DIRTY],

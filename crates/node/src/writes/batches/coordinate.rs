@@ -166,7 +166,7 @@ impl Leader {
                 }
             }
         }
-        let (mut sections, reservation) = self.plan(this.batch, this.conflicts).await?;
+        let (mut sections, reservation) = self.plan(this.batch, this.proposer.holder.batch, this.conflicts).await?;
         self.check_room(&this.proposer.holder, &sections)?;
         let at = sections.iter().rposition(|section| section.clauses.iter().any(|clause| clause.key == *home));
         let own = sections.remove(at.expect("the home is one of its keys"));

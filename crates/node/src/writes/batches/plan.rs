@@ -14,8 +14,8 @@ use futures_util::{StreamExt, stream};
 use oncekv_service::{Request, Response};
 use oncekv_storage::{MOST_OWNERS, RowSize};
 use oncekv_types::{
-    Action, Attributes, Batch, BatchOutcome, Error, Form, Item, Key, Limit, MAX_BATCH_BYTES, Misfit, Operation, PIECES,
-    Patch, RangeId, Value, is_derived,
+    Action, Attributes, Batch, BatchId, BatchOutcome, Destination, Error, Form, Format, Item, Key, Limit,
+    MAX_BATCH_BYTES, Misfit, Operation, PIECES, Patch, RangeId, Stamp, Value, is_derived,
 };
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Op, Section};
 use std::collections::{BTreeMap, BTreeSet};
@@ -175,6 +175,16 @@ fn take_borrowed(env: &Env, derived: &mut Vec<(Derived, Option<Item>)>) -> Resul
     Ok(units)
 }
 
+/// For the moves that don't rename in place, so that each source's range knows where its value has gone.
+fn name_destinations(env: &Env, batch: &Batch, id: BatchId, units: &mut [Unit]) {
+    let clauses = units.iter_mut().flat_map(|(clauses, _)| clauses).filter(|_| env.formats.active() >= Format::SEVENTH);
+    for source in clauses.filter(|clause| clause.is_source && clause.deed == Deed::Delete) {
+        let operation = usize::from(source.operation.expect("a source has one"));
+        let (key, began) = (batch.operations[operation].key.clone(), Stamp::at(env.clock.time()));
+        source.moves_to = Some(Box::new(Destination { key, version: id.version(operation), began }));
+    }
+}
+
 /// What the rows take that copies and moves write in place, until a checkpoint has them. Their clauses are far shorter.
 fn taken_row_bytes(env: &Env, units: &[Unit]) -> oncekv_storage::Result<u64> {
     let mut bytes = 0;
@@ -194,7 +204,12 @@ async fn some_at_once<T>(reads: Vec<impl Future<Output = T>>) -> Vec<T> {
 
 impl Leader {
     /// The batch's sections, and its memory.
-    pub(super) async fn plan(&self, batch: &Batch, conflicts: u32) -> Result<(Vec<Section>, Reservations<'_>), Halt> {
+    pub(super) async fn plan(
+        &self,
+        batch: &Batch,
+        id: BatchId,
+        conflicts: u32,
+    ) -> Result<(Vec<Section>, Reservations<'_>), Halt> {
         let leaves_bases = conflicts > 1;
         let mut rewritten = if leaves_bases { self.sources_with_bases(batch).await? } else { BTreeSet::new() };
         let copied = Vec::from_iter(
@@ -234,6 +249,7 @@ impl Leader {
         for made in some_at_once(derived.into_iter().zip(sizes).map(|(it, size)| self.make(it, size)).collect()).await {
             units.extend(made?);
         }
+        self.cx.env(|env| name_destinations(env, batch, id, &mut units));
         Ok((self.cx.env(|env| divide(env, units)), [for_values, for_rows]))
     }
 

@@ -6,7 +6,23 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 74] = [
+pub const BUGS: [Bug; 77] = [
+    Bug {
+        name: "moved-value-goes-before-its-new-name-has-come",
+        edit: ("crates/node/src/upkeep/moves.rs", "if lacks? {", "if lacks? && false {"),
+    },
+    Bug {
+        name: "copy-retains-no-moved-value",
+        edit: (
+            "crates/node/src/recovery/moved_away.rs",
+            "!waiting.contains(key));",
+            "!waiting.contains(key) && false);",
+        ),
+    },
+    Bug {
+        name: "purge-follows-only-the-last-move",
+        edit: ("crates/placement/src/purge.rs", "while !wanted.is_empty() {", "while rounds.is_empty() {"),
+    },
     Bug {
         name: "excused-voter-confirms-an-old-witness",
         edit: ("crates/node/src/recovery/successors.rs", ".filter(|_| has_stayed)", ".filter(|_| has_stayed || true)"),
@@ -115,8 +131,8 @@ pub const BUGS: [Bug; 74] = [
         name: "move-keeps-no-version",
         edit: (
             "crates/node/src/replicas/batches.rs",
-            "clause.keep.filter(|_| aim.changes())",
-            "clause.keep.filter(|_| aim.changes() && aim != Aim::Give)",
+            "clause.keep.filter(|_| intent.aim.changes())",
+            "clause.keep.filter(|_| intent.aim.changes() && intent.aim != Aim::Give)",
         ),
     },
     Bug {

@@ -180,18 +180,13 @@ fn miss_copies_in(mut cluster: Cluster, then: impl FnOnce(&mut Cluster)) -> Clus
     cluster
 }
 
-/// Returns the keys that it names.
-fn recover_on_the_small_node(cluster: &mut Cluster) -> Vec<Key> {
+fn recover_on_the_small_node(cluster: &mut Cluster) {
     [0, 1].into_iter().for_each(|node| cluster.destroy(node));
     cluster.sleep(secs(15));
-    let mut named = Vec::new();
     for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
-        if let Response::Setbacks(setbacks) = cluster.call(2, rescue.request()).unwrap() {
-            named.extend(setbacks.keys.into_iter().map(|(key, _)| key));
-        }
+        cluster.call(2, rescue.request()).unwrap();
     }
     cluster.sleep(secs(10));
-    named
 }
 
 #[test]
@@ -227,6 +222,20 @@ fn a_follower_with_no_room_for_missed_rotations_keeps_their_keys_and_values() {
 fn a_follower_with_no_room_for_missed_rotations_catches_up_once_keys_are_deleted() {
     let cluster = &mut miss_copies(rotate);
     for folder in ["0", "1", "2", "3"] {
+        (0..ROWS).for_each(|number| _ = cluster.delete(0, &name(folder, number)).unwrap());
+    }
+    cluster.wait_until_healthy();
+    cluster.eventually("not verified", Cluster::verify);
+}
+
+#[test]
+fn a_follower_with_no_room_for_missed_saves_and_renames_catches_up_once_those_keys_are_deleted() {
+    let cluster = &mut miss_copies(|cluster| {
+        (0..ROWS).for_each(|number| put_long_row(cluster, &name("a", number), 5000));
+        move_long_rows(cluster, ROWS);
+    });
+    // It has room for the copies of one folder only in place of the originals.
+    for folder in ["b", "1", "2", "3"] {
         (0..ROWS).for_each(|number| _ = cluster.delete(0, &name(folder, number)).unwrap());
     }
     cluster.wait_until_healthy();
@@ -284,21 +293,9 @@ fn a_follower_with_no_room_for_missed_edits_and_renames_keeps_each_value_under_a
     assert_each_has_a_name_after_a_recovery(cluster, new_name);
 }
 
-#[track_caller]
-fn assert_a_recovery_names_those_with_neither_name(cluster: &mut Cluster, new_name: fn(usize) -> String) {
-    let named = recover_on_the_small_node(cluster);
-    let mut is_absent = |name: String| cluster.get(2, &name) == Ok(Response::Absent);
-    let lost =
-        Vec::from_iter((0..ROWS / 4).filter(|&number| is_absent(name("a", number)) && is_absent(new_name(number))));
-    assert!(
-        !lost.is_empty() && lost.iter().all(|&number| named.contains(&key(&new_name(number)))),
-        "{lost:?} were lost"
-    );
-}
-
-/// No blob shows that the two keys had one value. These names come first, and so are among the thousand that are reported.
+/// No blob shows that the two keys had one value.
 #[test]
-fn a_recovery_names_the_values_that_were_saved_and_renamed_while_a_follower_had_no_room() {
+fn a_follower_with_no_room_for_missed_saves_and_renames_keeps_each_value_under_a_name() {
     let new_name = |number| name("-", number);
     let cluster = &mut miss_copies(|cluster| {
         for number in 0..ROWS / 4 {
@@ -307,11 +304,11 @@ fn a_recovery_names_the_values_that_were_saved_and_renamed_while_a_follower_had_
         }
         rename_long_rows(cluster, new_name);
     });
-    assert_a_recovery_names_those_with_neither_name(cluster, new_name);
+    assert_each_has_a_name_after_a_recovery(cluster, new_name);
 }
 
 #[test]
-fn a_recovery_names_the_values_that_were_moved_to_a_range_for_which_a_follower_had_no_room() {
+fn a_follower_with_no_room_for_missed_moves_between_ranges_keeps_each_value_under_a_name() {
     let (mut shape, new_name) = (shape(), |number| name("-", number));
     shape.settings.range_max_bytes = 512 << 10;
     let mut cluster = long_rows_on_a_small_node(shape);
@@ -324,7 +321,7 @@ fn a_recovery_names_the_values_that_were_moved_to_a_range_for_which_a_follower_h
     rename_long_rows(cluster, new_name);
     cluster.start(2);
     cluster.sleep(secs(40));
-    assert_a_recovery_names_those_with_neither_name(cluster, new_name);
+    assert_each_has_a_name_after_a_recovery(cluster, new_name);
 }
 
 /// The new names have rows already, so it has room to give them their items. Their values are not to be had from the others.

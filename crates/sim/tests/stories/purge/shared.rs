@@ -11,7 +11,8 @@ use crate::{
 use oncekv_service::Request;
 use oncekv_sim::{Cluster, Reader, Shape, ms, secs};
 use oncekv_types::{
-    Action, Change, Condition, Edit, Keep, Operation, PageSize, Patch, Scan, Source, Span, Version, VersionsLeft, Write,
+    Action, Batch, Change, Condition, Edit, Keep, Operation, PageSize, Patch, Scan, Source, Span, Version,
+    VersionsLeft, Write,
 };
 
 fn rename(from: &str, to: &str) -> Operation {
@@ -78,19 +79,33 @@ fn the_purge_of_a_prefix_ends_a_scan_that_keeps_one_of_its_values_under_an_old_n
     }
 }
 
-/// An open bug: see `journal/bugs/prefix-purge-leaves-an-old-name.md`.
 #[test]
-#[should_panic(expected = "the old name has stayed")]
 fn the_purge_of_a_prefix_erases_the_old_name_of_a_value_that_was_moved_into_it() {
     tell(Shape::default(), |cluster| {
         save(cluster, "front-inbox/diagnosis", b"text");
         applied(cluster.call(0, batch(vec![rename("front-inbox/diagnosis", "front-account/note")])));
         cluster.delete(0, "front-account/note").unwrap();
         purge_under(cluster, Some(key("front-account/")));
-        let holders_at_first = holders(cluster, b"diagnosis");
-        purge_under(cluster, Some(key("front-inbox/")));
+        assert!(holders(cluster, b"diagnosis").is_empty(), "the old name has stayed");
+    });
+}
+
+#[test]
+fn the_purge_of_a_prefix_follows_a_value_through_names_that_were_put_again_and_ends_no_other_folder_s_points() {
+    tell(Shape::default(), |cluster| {
+        let mut readers = ["front-inbox/", "front-other/"].map(|prefix| Reader::new(Span::prefix(key(prefix))));
+        let value = random_bytes(cluster, 20_000);
+        ["front-inbox/diagnosis", "front-other/a"].into_iter().for_each(|name| _ = save(cluster, name, &value));
+        readers.iter_mut().for_each(|reader| _ = cluster.pass(0, reader).unwrap());
+        let first = Batch::new(vec![rename("front-inbox/diagnosis", "front-queue/next")]);
+        applied(cluster.call(0, Request::Batch(Batch { idempotency_key: Some("once".into()), ..first }.into())));
+        cluster.sleep(secs(40));
+        let others = vec![rename("front-queue/next", "front-account/note"), rename("front-other/a", "front-other/b")];
+        applied(cluster.call(0, batch(others)));
+        ["front-queue/next", "front-account/note"].into_iter().for_each(|name| _ = save(cluster, name, b"another"));
+        purge_under(cluster, Some(key("front-account/")));
         assert_eq!(holders(cluster, b"diagnosis"), [0; 0]);
-        assert!(holders_at_first.is_empty(), "the old name has stayed");
+        assert_eq!(readers.map(|mut reader| cluster.pass(0, &mut reader).is_ok()), [false, true]);
     });
 }
 

@@ -1,0 +1,100 @@
+//! The table of [`Move`]s. Each is filed under its old name, and outlives the tombstone there.
+//!
+//! They lead a purge to a value's old names, tell a copy which values to [retain](super::retained), and tell a forced recovery
+//! which keys it lacks.
+
+use super::{
+    intents,
+    receipts::{bounds, filed_under},
+    retained,
+    table::Replicas,
+    tombstones,
+    write::Applying,
+};
+use oncekv_storage::{NodeTable, Record, Result, Store, View};
+use oncekv_types::{Destination, Key, Move, MoveName, Space, Span, Stamp};
+
+fn row_name(MoveName { from, to }: &MoveName) -> Vec<u8> {
+    filed_under(from, to.raw())
+}
+
+/// From `first` on, with old names before `end`.
+pub fn following<'a>(view: &'a View, first: &MoveName, end: &Key) -> impl Iterator<Item = Result<Move>> + use<'a> {
+    let (_, end) = bounds(&Span { start: first.from.clone(), end: end.clone() });
+    view.rows(NodeTable::Moves, &row_name(first), &end).map(|row| row.map(|(_, moved)| moved))
+}
+
+/// The first move that has taken a value from that key, once this one had begun.
+pub fn next(view: &View, to: &Destination) -> Result<Option<Move>> {
+    let (all, mut first) = (MoveName { from: to.key.clone(), to: Key::default() }, None::<Move>);
+    for moved in following(view, &all, &to.key.successor()) {
+        let moved = moved?;
+        if moved.version == to.version {
+            return Ok(Some(moved));
+        }
+        if moved.stamp >= to.began && first.as_ref().is_none_or(|first| moved.stamp < first.stamp) {
+            first = Some(moved);
+        }
+    }
+    Ok(first)
+}
+
+/// A move that has taken a value from the key since then. It looks at only a few, since a key may be renamed to many.
+pub fn any_since(view: &View, key: &Key, stamp: Stamp) -> Result<Option<Move>> {
+    let all = following(view, &MoveName { from: key.clone(), to: Key::default() }, &key.successor());
+    let few = all.take(8).collect::<Result<Vec<_>>>()?;
+    Ok(few.into_iter().filter(|moved| moved.stamp > stamp).min_by_key(|moved| moved.stamp))
+}
+
+/// It spares one with a greater stamp, which a later move has left.
+pub(super) fn erase(store: &mut Store, name: &MoveName, up_to: Stamp) -> Result<()> {
+    let name = row_name(name);
+    if store.view().row::<Move>(NodeTable::Moves, &name)?.is_some_and(|moved| moved.stamp <= up_to) {
+        store.delete_row(NodeTable::Moves, &name);
+    }
+    Ok(())
+}
+
+/// Whether the move's new name here has the value, has had it, or is about to take it.
+pub fn has_arrived(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Move) -> Result<bool> {
+    let (owner, item) = (replicas.owner(&to.key), view.item(&to.key)?.map(|record| record.item));
+    if item.as_ref().is_some_and(|item| item.version == to.version) {
+        return Ok(true);
+    }
+    if let Some(owner) = owner {
+        // A forced recovery raises the stamps past all that it has lost.
+        let is_past = owner.stamps().last >= *stamp && owner.range().recovered_at.is_none_or(|at| at < *stamp);
+        if is_past || intents::get(view, owner, &to.key)?.is_some_and(|intent| intent.takes(to.version)) {
+            return Ok(true);
+        }
+    }
+    Ok(item.map(|item| item.stamp()).max(tombstones::get(view, &to.key)?.map(|it| it.stamp)) >= Some(*stamp))
+}
+
+impl Applying<'_> {
+    /// For a key whose value is about to go elsewhere.
+    fn note_move(&mut self, from: &Key, old: &Record, to: Destination) -> Option<Move> {
+        let stamps = &mut self.replicas.at(self.range).stamps;
+        // Only an entry of format 7 begins that.
+        if !stamps.tracks_histories() || !from.is_in(Space::User) {
+            return None;
+        }
+        stamps.note_move();
+        let moved = Move { from: from.clone(), version: old.item.version, stamp: stamps.last, to };
+        self.env.store.writable(self.replicas.custody).put_row(NodeTable::Moves, &row_name(&moved.name()), &moved);
+        Some(moved)
+    }
+
+    /// For a value that the same entry gives its new name.
+    pub fn note_rename(&mut self, from: &Key, old: &Record, key: &Key, version: oncekv_types::Version) {
+        let began = self.replicas.at(self.range).stamps.last;
+        self.note_move(from, old, Destination { key: key.clone(), version, began });
+    }
+
+    /// For one whose new name gets it by another entry, as a rule of another range.
+    pub fn note_departure(&mut self, from: &Key, to: &Destination) -> Result<()> {
+        let Some(old) = self.env.store.view().item(from)? else { return Ok(()) };
+        let moved = self.note_move(from, &old, to.clone());
+        moved.iter().try_for_each(|moved| retained::add(self.replicas, self.env, moved).map(drop))
+    }
+}

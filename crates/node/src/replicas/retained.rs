@@ -1,0 +1,133 @@
+//! Values that a move has taken from their old names here, before their new names have come.
+//!
+//! Invariant: a node frees no moved value until it holds the row that replaces it, or there is no such row for it to hold. It
+//! follows each range at its own pace, and the other replicas may be lost meanwhile.
+//!
+//! They lie under [keys](Key::retained) beyond every range. So they are this node's alone, and no client, peer or check sees them.
+
+use super::{intents::Taking, moves, remains::Remains, table::Replicas, tombstones};
+use crate::env::Env;
+use oncekv_service::Setback;
+use oncekv_storage::{Record, Result, View};
+use oncekv_types::{Key, Move, Span, Stamp, Tombstone, format};
+use std::collections::BTreeSet;
+
+/// The attribute that has its move.
+const MOVE: &str = "oncekv-move";
+
+/// What the attribute adds to a row, beyond twice the two names.
+pub const ROW_BYTES: u64 = 192;
+
+/// Whether this node is a member of the key's range.
+pub fn is_member(replicas: &Replicas, env: &Env, key: &Key) -> bool {
+    replicas.owner(key).is_some() || env.routes.find(key).is_none_or(|route| route.range.member(env.id).is_some())
+}
+
+/// Whether the key has an item from then on, and its value. Without room for that value, the row must do.
+pub fn has_value_since(env: &Env, key: &Key, stamp: Stamp) -> Result<bool> {
+    let is_enough = |own: &Record| !own.needs_repair() || !env.store.has_blocks_for_repairs();
+    Ok(env.store.view().item(key)?.is_some_and(|own| own.item.stamp() >= stamp && is_enough(&own)))
+}
+
+/// It goes by what is known here, and errs on the side of keeping the value.
+pub fn is_needed(replicas: &Replicas, env: &Env, Move { to, .. }: &Move) -> Result<bool> {
+    Ok(is_member(replicas, env, &to.key) && !has_value_since(env, &to.key, to.began)?)
+}
+
+/// Keeps the value that the move's old name has from before it, whatever becomes of that key, unless that is not needed. Returns
+/// whether it did.
+pub fn add(replicas: &mut Replicas, env: &mut Env, moved: &Move) -> Result<bool> {
+    let (view, key) = (env.store.view(), Key::retained(moved.to.version));
+    if let Some(own) = view.item(&moved.from)?.filter(|own| !own.needs_repair() && own.item.stamp() < moved.stamp)
+        && is_needed(replicas, env, moved)?
+        && view.item(&key)?.is_none()
+    {
+        let mut item = own.item.clone();
+        item.attributes.insert(MOVE.into(), hex::encode(format::encode(moved)));
+        env.store.writable(replicas.custody).share((&moved.from, &own), &key, None, item, own.as_of);
+        replicas.may_retain = true;
+        tracing::debug!(?moved, "a moved value is retained");
+        return Ok(true);
+    }
+    Ok(false)
+}
+
+/// For a put that comes without its value, as that has been moved since. It would free the key's earlier one before the move is here.
+pub(super) fn add_ahead(replicas: &mut Replicas, env: &mut Env, moved: &Move) -> Result<()> {
+    if !env.store.index_is_short() && add(replicas, env, moved)? {
+        // No replay would do this again.
+        env.store.request_checkpoint();
+    }
+    Ok(())
+}
+
+/// From this key on. One that damage has made useless comes with no move.
+pub fn list<'a>(view: &'a View, from: &Key) -> impl Iterator<Item = Result<(Key, Option<Move>)>> + use<'a> {
+    let read = |record: Record| {
+        let text = record.item.attributes.get(MOVE).filter(|_| !record.needs_repair())?;
+        format::decode(&hex::decode(text).ok()?).ok()
+    };
+    view.items(&Span::retained().from(from)).map(move |row| row.map(|(key, record)| (key, read(record))))
+}
+
+pub fn release(replicas: &Replicas, env: &mut Env, key: &Key) -> Result<()> {
+    let store = env.store.writable(replicas.custody);
+    store.view().item(key)?.iter().for_each(|record| store.delete(key, record));
+    Ok(())
+}
+
+/// For the values that a range which is being forced would leave with no name: each with the name that it is to get. Call it while
+/// the range's replica is still here.
+///
+/// One that is just as it was moved gets its new name, if that is free. Any other may be of another document by now, and only its
+/// old name is safe.
+pub(super) fn plan_returns(replicas: &Replicas, view: &View, span: &Span) -> Result<Vec<(Key, Key)>> {
+    let mut returns = Vec::new();
+    for row in list(view, &Key::default()) {
+        let (retained, Some(mut moved)) = row? else { continue };
+        let (old_name, mut passed) = (moved.from.clone(), BTreeSet::new());
+        let mut is_same = view.item(&retained)?.is_some_and(|own| own.item.version == moved.version);
+        // A copy passes over the names in between.
+        while moves::has_arrived(replicas, view, &moved)?
+            && passed.insert(moved.name())
+            && let Some(next) = moves::next(view, &moved.to)?
+        {
+            is_same &= next.version == moved.to.version;
+            moved = next;
+        }
+        let is_intact = view.item(&moved.to.key)?.map(|own| !own.needs_repair());
+        if is_intact == Some(false) || !moves::has_arrived(replicas, view, &moved)? {
+            let names = (is_same && is_intact != Some(true)).then_some(moved.to.key).or(Some(old_name));
+            returns.extend(names.filter(|name| span.contains(name)).map(|name| (retained, name)));
+        }
+    }
+    Ok(returns)
+}
+
+/// Each gets a new version and date, as if it were put now. None replaces a value, which may have been moved away too. Call it once
+/// the keys that lack values have been given up.
+pub(super) fn give_back(
+    replicas: &Replicas,
+    env: &mut Env,
+    returns: Vec<(Key, Key)>,
+    remains: &mut Remains,
+) -> Result<()> {
+    for (retained, key) in returns {
+        let (Some(taken), None) = (env.store.view().item(&retained)?, env.store.view().item(&key)?) else { continue };
+        let (stamp, now_unix_ms) = (remains.stamps.last, env.today_unix_ms());
+        let before = tombstones::take(env.store.writable(replicas.custody), &key, |_| true)?;
+        let mut dated = taken.item.clone();
+        let before = before.unwrap_or(Tombstone { past: remains.stamps.erased, ..Tombstone::default() });
+        dated.begin(&before, stamp, now_unix_ms);
+        dated.set_rules(env.rules.latest().serial_for(&key, None));
+        dated.set_has_moved_base(true);
+        let (modified_unix_ms, stamped) = (dated.modified_unix_ms, dated.stamped.expect("it has just begun"));
+        let (from, version) = (retained.clone(), env.unique());
+        let taking = Taking { from, version, modified_unix_ms, stamped, is_shared: false };
+        let mut item = taking.item(&taken.item, stamp, None);
+        item.attributes.remove(MOVE);
+        env.store.writable(replicas.custody).rename((&retained, &taken), &key, None, item, None);
+        remains.note(key, Setback::Older);
+    }
+    Ok(())
+}

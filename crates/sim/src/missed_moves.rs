@@ -1,0 +1,259 @@
+//! Runs in which documents are saved, edited and moved, while one node follows only some ranges.
+//!
+//! If the other two are then lost, `recover` must leave each document under one of its names, or name it if all of those are
+//! taken. Otherwise the node must catch up and retain nothing, and the purge of a folder must erase its documents' old names.
+
+use crate::{Cluster, Dice, Shape, ms, secs};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Action, Batch, BatchOutcome, Change, Condition, Key, Operation, Patch, Source, Space, Write};
+use oncekv_wire::{Body, GroupMessage, Message, Op};
+use std::collections::BTreeSet;
+
+/// The check of linearizability passes over all of these.
+const FOLDERS: [&str; 6] = ["front-a/", "front-b/", "front-c/", "front-d/", "front-e/", "front-f/"];
+const DOCUMENTS: usize = 30;
+
+impl Shape {
+    pub fn suit_missed_moves(&mut self, dice: &mut Dice) {
+        *self = Self { keys: 4, ..Self::tiny() };
+        let settings = &mut self.settings;
+        (settings.storage.capacity_bytes, settings.range_max_bytes) = (16 << 20, 48 << 10);
+        (settings.repair_after, settings.suspend_after) = (secs(3600), secs(3600));
+        (settings.retained_log_bytes, settings.borrow_from_bytes) =
+            (dice.pick(&[0, 64 << 20]), dice.pick(&[1, 1 << 20]));
+    }
+}
+
+fn key(name: &str) -> Key {
+    Key::new(Space::User, name)
+}
+
+/// Each of its values begins with its number.
+#[derive(Debug)]
+struct Document {
+    /// The last is its present one.
+    names: Vec<String>,
+    is_deleted: bool,
+    /// Or edits, since it was made.
+    saves: u32,
+}
+
+impl Document {
+    fn name(&self) -> &str {
+        self.names.last().expect("it was made with one")
+    }
+}
+
+struct Run<'a> {
+    cluster: &'a mut Cluster,
+    /// The node that misses moves.
+    behind: usize,
+    documents: Vec<Document>,
+    names_drawn: usize,
+}
+
+impl Cluster {
+    pub fn suffer_missed_moves(&mut self) {
+        self.wait_until_healthy();
+        let mut run = Run { behind: self.any_node(), cluster: self, documents: Vec::new(), names_drawn: 0 };
+        for _ in 0..DOCUMENTS {
+            let name = run.new_name();
+            run.create(name);
+        }
+        run.cluster.sleep(secs(8));
+        run.cluster.script.orders = Some(Vec::new());
+        run.cluster.sleep(secs(2));
+        run.cluster.eventually("not verified", Self::verify);
+        let was_down = run.fall_behind();
+        (0..run.cluster.dice.within(10..60)).for_each(|_| run.change_one());
+        if was_down || run.cluster.dice.chance(30) {
+            run.cluster.kill(run.behind);
+            run.cluster.start(run.behind);
+        }
+        let rest = run.cluster.dice.spread(ms(10)..secs(20));
+        run.cluster.sleep(rest);
+        if run.cluster.retained(run.behind) > 0 {
+            run.cluster.coverage.hit("moves: a value retained");
+        }
+        if run.cluster.dice.chance(65) { run.check_recovery() } else { run.check_purge() }
+    }
+
+    /// How many moved values the node keeps for lack of their new names.
+    pub fn retained(&self, node: usize) -> usize {
+        self.machines[node].process.as_ref().map_or(0, |process| process.node.retained())
+    }
+
+    /// The node gets no entries of these keys' ranges, and can't copy them. It must lead none.
+    pub fn hold_back(&mut self, node: usize, keys: &[Key]) {
+        let via = self.any_node();
+        let routes = self.routes(via).into_iter().filter(|it| keys.iter().any(|key| it.range.span.contains(key)));
+        let ranges = BTreeSet::from_iter(routes.map(|route| route.range.id));
+        self.script.censor = Some(Box::new(move |from, to, message| match message {
+            Message::Group(GroupMessage { range, body: Body::Append { .. }, .. }) => {
+                to == node && ranges.contains(range)
+            }
+            Message::Call { op: Op::OpenSource { range, .. }, .. } => from == node && ranges.contains(range),
+            _ => false,
+        }));
+    }
+
+    /// Forces all lost ranges, and has the record go on from there. Returns the keys that it names.
+    pub fn recover_and_list(&mut self) -> BTreeSet<Key> {
+        self.sleep(secs(5));
+        let (rescues, mut named) = (self.eventually("no preview", Self::preview_recovery), BTreeSet::new());
+        for rescue in &rescues {
+            let node = self.number(oncekv_types::NodeId::of(&rescue.node));
+            if let Response::Setbacks(setbacks) = self.call(node, rescue.request()).expect("not recovered") {
+                named.extend(setbacks.keys.into_iter().map(|(key, _)| key));
+            }
+            let pause = self.dice.spread(ms(1)..secs(3));
+            self.sleep(pause);
+        }
+        self.accept_losses_of(&rescues);
+        named
+    }
+}
+
+impl Run<'_> {
+    /// No range's bound has its end.
+    fn new_name(&mut self) -> String {
+        self.names_drawn += 1;
+        let (folder, place) = (self.cluster.dice.pick(&FOLDERS), self.cluster.dice.within(0..1000));
+        format!("{folder}{place:03}{:03}-name-{}.", self.names_drawn, self.names_drawn)
+    }
+
+    fn ask(&mut self, request: Request) -> Response {
+        let via = (self.behind + 1) % self.cluster.shape.nodes;
+        self.cluster
+            .eventually("no progress", |cluster| cluster.call(via, request.clone()).map_err(|it| it.to_string()))
+    }
+
+    fn create(&mut self, name: String) {
+        self.documents.push(Document { names: vec![name], is_deleted: false, saves: 0 });
+        self.save(self.documents.len() - 1);
+    }
+
+    fn save(&mut self, number: usize) {
+        let size_bytes = self.cluster.dice.pick(&[100, 3000, 12_000]);
+        let bytes = [&[number as u8], &self.cluster.clients.fresh_bytes(size_bytes)[..]].concat();
+        self.ask(Request::Write(Cluster::write_of(self.documents[number].name(), Some(bytes.into()))));
+    }
+
+    /// Returns whether it is down too.
+    fn fall_behind(&mut self) -> bool {
+        // It then leads nothing.
+        self.cluster.kill(self.behind);
+        self.cluster.sleep(secs(3));
+        let stays_down = self.cluster.dice.chance(50);
+        if !stays_down {
+            self.cluster.start(self.behind);
+            self.cluster.sleep(secs(3));
+        }
+        let keys =
+            Vec::from_iter(self.documents.iter().filter(|_| self.cluster.dice.chance(12)).map(|it| key(it.name())));
+        self.cluster.hold_back(self.behind, &keys);
+        stays_down
+    }
+
+    fn change_one(&mut self) {
+        let live = Vec::from_iter((0..self.documents.len()).filter(|&number| !self.documents[number].is_deleted));
+        let among = self.cluster.dice.pick(&[4, live.len()]).min(live.len());
+        let number = self.cluster.dice.pick(&live[..among]);
+        let name = self.documents[number].name().to_owned();
+        let how = self.cluster.dice.within(0..12);
+        self.documents[number].saves += u32::from(how < 3);
+        match how {
+            0 | 1 => self.save(number),
+            2 => {
+                let patch = Patch::new(b"end 0 4\nmore".to_vec().into(), Vec::new()).expect("it is an append");
+                self.ask(Request::Write(Write::new(key(&name), Change::Patch(patch), Condition::default())));
+            }
+            3 => {
+                self.ask(Request::Write(Cluster::write_of(&name, None)));
+                self.documents[number].is_deleted = true;
+            }
+            _ => {
+                let to = self.draw_target();
+                let batch = Batch::new(vec![Operation::new(key(&to), Action::Move(Source::new(key(&name))))]);
+                let idempotency_key = Some(format!("{:?}", self.cluster.now));
+                let answer = self.ask(Request::Batch(Batch { idempotency_key, ..batch }.into()));
+                assert!(matches!(answer, Response::Batched(BatchOutcome::Applied(_))), "wrong answer: {answer:?}");
+                self.documents[number].names.push(to);
+                if how == 4 {
+                    self.create(name);
+                }
+            }
+        }
+    }
+
+    /// A new name, or one that a document has had and none has now.
+    fn draw_target(&mut self) -> String {
+        let is_free = |name: &&String| self.documents.iter().all(|it| it.is_deleted || it.name() != *name);
+        let free = Vec::from_iter(self.documents.iter().flat_map(|it| &it.names).filter(is_free).cloned());
+        match self.cluster.dice.chance(20) && !free.is_empty() {
+            true => free[self.cluster.dice.within(0..free.len())].clone(),
+            false => self.new_name(),
+        }
+    }
+
+    fn number_under(&mut self, name: &str) -> Option<usize> {
+        match self.cluster.insist(Request::Get { key: key(name), value: true }) {
+            Response::Found { value, .. } => Some(value.expect("it was asked for").bytes()[0].into()),
+            _ => None,
+        }
+    }
+
+    fn check_recovery(&mut self) {
+        let lost = Vec::from_iter(self.cluster.nodes().filter(|&node| node != self.behind));
+        lost.iter().for_each(|&node| self.cluster.destroy(node));
+        self.cluster.script = Default::default();
+        let named = self.cluster.recover_and_list();
+        for number in 0..self.documents.len() {
+            let names = self.documents[number].names.clone();
+            let found = Vec::from_iter(names.iter().map(|name| self.number_under(name)));
+            for (name, other) in names.iter().zip(&found).filter_map(|(name, other)| Some((name, (*other)?))) {
+                assert!(self.documents[other].names.contains(name), "wrong answer: {name} has document {other}");
+            }
+            // The node may never have had a later one.
+            if number < DOCUMENTS && !self.documents[number].is_deleted && !found.contains(&Some(number)) {
+                let is_shared = |name: &String| self.documents.iter().filter(|it| it.names.contains(name)).count() > 1;
+                // The log brings no value that a later save has replaced, and the node may lack that save.
+                let may_go = names.iter().any(is_shared) || self.documents[number].saves > 1;
+                let is_excused = may_go && names.iter().any(|name| named.contains(&key(name)));
+                assert!(is_excused, "lost move: {names:?} have {found:?}, and not {number}; it named {named:?}");
+                self.cluster.coverage.hit("moves: a value lost and named");
+            }
+        }
+        self.cluster.coverage.hit("moves: recovered");
+        lost.into_iter().for_each(|node| self.cluster.take_over(node));
+    }
+
+    fn check_purge(&mut self) {
+        self.cluster.script.censor = None;
+        self.cluster.eventually("not verified", Cluster::verify);
+        self.cluster.eventually("still retained", |cluster| {
+            match cluster.nodes().map(|it| cluster.retained(it)).sum() {
+                0 => Ok(()),
+                count => Err(format!("{count} values are")),
+            }
+        });
+        let folder = self.cluster.dice.pick(&FOLDERS);
+        for number in 0..self.documents.len() {
+            if !self.documents[number].is_deleted && self.documents[number].name().starts_with(folder) {
+                self.ask(Request::Write(Cluster::write_of(self.documents[number].name(), None)));
+                self.documents[number].is_deleted = true;
+            }
+        }
+        assert_eq!(self.cluster.purge(Some(key(folder))).problems, [], "not purged");
+        for Document { names, .. } in self.documents.iter().filter(|it| it.name().starts_with(folder)) {
+            // Another document's record of a move may have its name too.
+            let is_own = |name: &&String| self.documents.iter().filter(|it| it.names.contains(name)).count() == 1;
+            for name in names.iter().filter(is_own) {
+                let holders = self.cluster.holders(&name.as_bytes()[name.find("-name-").expect("all have that")..]);
+                assert!(holders.is_empty(), "not erased: the nodes {holders:?} have {name}, of {names:?}");
+                self.cluster.coverage.add("moves: an old name erased", (!name.starts_with(folder)).into());
+            }
+        }
+        self.cluster.script = Default::default();
+    }
+}

@@ -1,0 +1,123 @@
+//! A node misses moves between ranges, and the other replicas are lost.
+//!
+//! The check of linearizability passes over keys that begin with `front-`.
+
+use super::{applied, batch, key};
+use crate::{members, tell, version};
+use oncekv_service::Response;
+use oncekv_sim::{Cluster, Dice, Shape, secs};
+use oncekv_types::{Action, Fingerprint, Key, Operation, Source};
+use std::collections::BTreeSet;
+
+const NAMES: usize = 40;
+
+fn name(number: usize) -> String {
+    format!("front-{number:02}")
+}
+
+/// The ranges then stay as they are.
+fn tell_on_ranges(nodes: usize, keeps_log: bool, story: impl Fn(&mut Cluster)) {
+    let mut shape = Shape::default();
+    shape.suit_missed_moves(&mut Dice::new(0));
+    shape.settings.retained_log_bytes = if keeps_log { 64 << 20 } else { 0 };
+    tell(Shape { nodes, founders: nodes, ..shape }, |cluster| {
+        (0..NAMES).for_each(|number| _ = version(cluster.put(0, &name(number), 10_000)));
+        cluster.sleep(secs(30));
+        cluster.script.orders = Some(Vec::new());
+        cluster.sleep(secs(5));
+        cluster.eventually("not verified", Cluster::verify);
+        story(cluster);
+        cluster.script = Default::default();
+    });
+}
+
+fn rename(cluster: &mut Cluster, from: &str, to: &str) {
+    let via = cluster.any_node();
+    applied(cluster.call(via, batch(vec![Operation::new(key(to), Action::Move(Source::new(key(from))))])));
+}
+
+fn value_of(cluster: &mut Cluster, name: &str) -> Option<Fingerprint> {
+    match cluster.insist(oncekv_service::Request::Get { key: key(name), value: true }) {
+        Response::Found { value, .. } => value.map(|value| value.fingerprint()),
+        _ => None,
+    }
+}
+
+/// Returns a follower of that key's range, which from now on gets nothing of it, and the two other members.
+fn leave_behind(cluster: &mut Cluster, name: &str) -> (usize, [usize; 2]) {
+    let [leader, other, behind] = members(cluster, name);
+    cluster.hold_back(behind, &[key(name)]);
+    (behind, [leader, other])
+}
+
+fn lose(cluster: &mut Cluster, nodes: [usize; 2]) -> BTreeSet<Key> {
+    cluster.sleep(secs(10));
+    nodes.into_iter().for_each(|node| cluster.destroy(node));
+    cluster.script = Default::default();
+    let named = cluster.recover_and_list();
+    nodes.into_iter().for_each(|node| cluster.take_over(node));
+    named
+}
+
+#[test]
+fn a_value_that_was_moved_to_a_range_in_which_the_survivor_is_behind_gets_its_new_name() {
+    tell_on_ranges(3, true, |cluster| {
+        let ((behind, others), value) = (leave_behind(cluster, "front-z"), value_of(cluster, &name(0)));
+        rename(cluster, &name(0), "front-z");
+        cluster.sleep(secs(1));
+        cluster.kill(behind);
+        cluster.start(behind);
+        assert_eq!(lose(cluster, others), [key("front-z")].into());
+        assert_eq!([value_of(cluster, &name(0)), value_of(cluster, "front-z")], [None, value]);
+    });
+}
+
+#[test]
+fn a_value_that_was_saved_anew_and_moved_while_the_survivor_was_down_gets_its_old_name_back() {
+    miss_a_save_and_a_move(false);
+}
+
+/// The save then comes without its value.
+#[test]
+fn a_survivor_that_replays_a_save_and_a_move_from_the_log_keeps_the_value_before() {
+    miss_a_save_and_a_move(true);
+}
+
+fn miss_a_save_and_a_move(keeps_log: bool) {
+    tell_on_ranges(3, keeps_log, |cluster| {
+        let ((behind, others), value) = (leave_behind(cluster, "front-z"), value_of(cluster, &name(0)));
+        cluster.kill(behind);
+        cluster.sleep(secs(3));
+        version(cluster.put(others[0], &name(0), 10_000));
+        rename(cluster, &name(0), "front-z");
+        cluster.sleep(secs(5));
+        cluster.start(behind);
+        assert_eq!(lose(cluster, others), [key(&name(0)), key("front-z")].into());
+        assert_eq!([value_of(cluster, &name(0)), value_of(cluster, "front-z")], [value, None]);
+    });
+}
+
+#[test]
+fn a_node_that_is_behind_frees_a_moved_value_once_that_is_deleted() {
+    tell_on_ranges(3, true, |cluster| {
+        let (behind, _) = leave_behind(cluster, "front-z");
+        rename(cluster, &name(0), "front-z");
+        rename(cluster, "front-z", "front-zz");
+        cluster.sleep(secs(5));
+        assert_eq!(cluster.retained(behind), 1);
+        cluster.delete(behind, "front-zz").unwrap();
+        cluster.sleep(secs(5));
+        assert_eq!(cluster.retained(behind), 0);
+    });
+}
+
+#[test]
+fn a_recovery_names_a_value_that_was_moved_from_a_range_that_the_survivor_does_not_have() {
+    tell_on_ranges(6, true, |cluster| {
+        let (behind, others) = leave_behind(cluster, "front-z");
+        let is_elsewhere = |name: &String| !members(cluster, name).contains(&behind);
+        let from = (0..NAMES).map(name).find(is_elsewhere).expect("no node has all ranges");
+        rename(cluster, &from, "front-z");
+        assert!(lose(cluster, others).contains(&key("front-z")));
+    });
+}

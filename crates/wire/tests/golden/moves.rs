@@ -1,0 +1,28 @@
+//! The records of moves. Format 7.
+
+use oncekv_golden::{Golden, samples::*};
+use oncekv_types::{Destination, Key, Move, MoveName, RowHorizons, Stamp};
+use oncekv_wire::{Clause, Deed};
+
+pub fn destination() -> Destination {
+    Destination { key: key(), version: UNIQUE, began: Stamp(1) }
+}
+
+pub fn moved() -> Move {
+    Move { from: key().successor(), version: UNIQUE, stamp: Stamp(2), to: destination() }
+}
+
+pub fn name() -> MoveName {
+    moved().name()
+}
+
+#[test]
+fn the_record_of_a_move() {
+    let mut golden = Golden::default();
+    golden.record(moved()).record(Key::retained(UNIQUE));
+    golden.record(Clause { deed: Deed::Delete, moves_to: Some(destination().into()), ..Clause::new(key()) });
+    let (term, moved) = (oncekv_types::Term(1), Some(moved().into()));
+    golden.record(oncekv_wire::Entry { term, command: "c".into(), value: None, kept: false, moved });
+    golden.record(RowHorizons { has_moves: true, ..RowHorizons::default() });
+    insta::assert_snapshot!(golden);
+}

@@ -1,0 +1,60 @@
+# The records of moves
+
+## The problem
+
+Two bugs had one cause: nothing tied a move's two names together once its batch had ended.
+
+- [`recover` lost a value](bugs/full-node-drops-renamed-values.md) if the survivor had applied the move's delete and lacked the new name. Blobs' names covered only a rename within one range of a value that had not been saved anew.
+- [`purge --prefix` left the old name](bugs/prefix-purge-leaves-an-old-name.md) of a value that had been moved into the prefix.
+
+## Options
+
+These were reasoned, not measured.
+
+| Option | Why not, or why |
+|---|---|
+| The old name's replica takes no such delete while the other is behind | One range without room holds up each range that has given it a value. That turns one fault into an outage |
+| The tombstone names the new key | A short index leaves no tombstones, and a put of the old name removes it |
+| Each item carries a number through its moves and overwrites | A key may be the target of many moves, and keeps one number. It tells a range nothing of a value that has left it |
+| A copy leaves the old key in place until the new name has come | Two ranges that trade values under load each wait for a later snapshot of the other, without end. It is used only while the index is short, when no copy can end anyway |
+| A hidden version in the old range, until all members of the new one have the value | It works, also where the survivor has no replica of the old range. But the healthy nodes then store each moved value twice for as long as one is down, and every walk over items has to know of it |
+| **A record under the old name, and the node that is behind retains the value** | Chosen. Only that node pays. The records also serve the purge, and let `recover` name what no survivor has |
+
+## How it works
+
+A record has both names, both versions and two stamps. A retained value is an ordinary item under a key beyond every range, so storage moves and salvages it like any other,
+and no replica sees it. A node retains a value in three places:
+
+| Where | Why there |
+|---|---|
+| It applies the delete of a move between ranges, and lacks the new name | The usual case. A healthy node does it when the delete arrives first, and releases the value within two seconds |
+| A copy lists the leader's records before it changes a key | It never sees the move's entries |
+| It applies a put that came without its value, and the leader says that the key was moved since | That put would free the earlier value before the move arrives |
+
+To release a value, the node follows the records to its present name. It lets go if it has that row, if it is no member there, or if the value has been deleted. Without the last rule,
+emptying a trash folder would make no room on a full node. For the same reason a leader erases the records of deleted values when a member's index is short.
+
+## Wrong guesses
+
+- The first design had only the first two places. Seed 778 lost a document that was edited and moved while its node was down for under a second: the log sends no value that is no longer current.
+- A copy first handed blobs on, and then retained what was left. Seed 34528 lost a document whose old name had meanwhile been given another's blobs, beyond a split that the node had missed.
+- The third place was at first where the entry arrives, and not where it applies. In seed 65398 the value came to that key by an earlier entry of the same message.
+- `recover` was to give every retained value its new name. But a value from before a save may be another document, if its name was deleted and put again, and would then turn up under a stranger's key.
+  Only the very version that was moved gets the new name.
+- It was to replace the item under the new name, as the move had. That item may itself have been moved away, and be the last copy. It now takes only a free name.
+
+## What it costs
+
+- One row for each move, of about twice both names, for a quarter longer than `changes.keep`. Moves between the same two names share one. A copy of a range lists all of its records, twice.
+- While a member is down, a full cluster refuses moves.
+- The purge of a prefix drops all outdated rows of the index, where it spared other keys' tombstones, receipts and extents. It already rewrote each table with an outdated item.
+
+## What it doesn't reach
+
+| Case | What happens |
+|---|---|
+| The survivor has no replica of the old range, or both names have been taken by other values | The value is lost with the two disks, and named |
+| The third place, if the survivor's index is short, or it crashes before its next checkpoint | The same |
+| The survivor has a save without its value, as a later save had replaced that, and lacks the later one | The same, with or without a move |
+| A short index has dropped a record that all members of the old range had | A survivor that retains the value keeps it. Any other loses it unnamed, like any write that it lacks |
+| A chain of moves crosses ranges, and a short index or `recover` has dropped one link | `purge --prefix` misses the names before that link |
