@@ -26,7 +26,10 @@ struct Options {
     /// Turn on TLS and credentials
     #[arg(long, global = true)]
     secure: bool,
-    /// Give each node this file system, on a drive in memory that can lose power. Needs root
+    /// Give each node two drives and 64 MiB of flash
+    #[arg(long, global = true, conflicts_with = "beside")]
+    drives: bool,
+    /// Give each node this file system, on a device in memory that can lose power. Needs root
     #[arg(long, global = true, value_name = "FILE_SYSTEM")]
     disks: Option<FileSystem>,
     /// Give each node a clock of its own, with this libfaketimeMT.so.1
@@ -118,11 +121,11 @@ fn or_all<T>(named: Vec<T>, all: Vec<T>) -> Vec<T> {
 }
 
 fn main() -> Result<()> {
-    let Options { binary, beside, dir, seed, settings, secure, disks, faketime, command } = Options::parse();
+    let Options { binary, beside, dir, seed, settings, secure, drives, disks, faketime, command } = Options::parse();
     let binary = binary.unwrap_or(env::current_exe()?.with_file_name("oncekv"));
     // The loader would only warn of a library that is missing.
     let faketime = faketime.map(|library| library.canonicalize()).transpose().context("--faketime")?;
-    let bench = Bench { binary, beside, folder: dir, seed, settings, secure, disks, faketime };
+    let bench = Bench { binary, beside, folder: dir, seed, settings, secure, drives, disks, faketime };
     match command {
         Command::Soak { nodes, time, faults, pace } => {
             Soak { nodes: nodes.into(), time: time.into(), pace, faults: or_all(faults, Fault::possible(&bench)) }

@@ -65,7 +65,7 @@ pub fn probe(endpoints: &[Endpoint], access: &Access, time: Duration) -> Result<
 }
 
 pub fn measure_timings(bench: &Bench) -> Result<()> {
-    bench.trial(Shape::sized(3, "1GiB", "4MiB"), |trial| {
+    bench.trial(Shape::sized(3, 1024, "4MiB"), |trial| {
         spread_probes(&trial.client)?;
         failover(trial, "crash (goal 1.5s)", |it, node| it.cluster.kill([node]), |it, node| it.cluster.start(node))?;
         failover(trial, "freeze (goal 3s)", |it, node| it.cluster.freeze(node), |it, node| it.cluster.thaw(node))?;
@@ -82,7 +82,7 @@ pub fn measure_timings(bench: &Bench) -> Result<()> {
         }
         trial.client.must_scan("probe/").map(drop)
     })?;
-    bench.trial(Shape::sized(3, "1GiB", "1GiB"), |trial| {
+    bench.trial(Shape::sized(3, 1024, "1GiB"), |trial| {
         trial.client.must_make_bucket()?;
         let flat_out = Pace { clients: 64, rest_ms: 0 };
         elections(trial, "at full load", |trial| {

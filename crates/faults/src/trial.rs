@@ -3,14 +3,25 @@
 use crate::{
     DEADLINE, FileSystem,
     client::Client,
-    cluster::{Cluster, Shape, name},
+    cluster::{
+        Cluster, Shape,
+        drives::{DRIVES, FLASH_MIB},
+        name,
+    },
     eventually, output_of,
     record::Record,
 };
 use anyhow::{Context, Result, ensure};
 use oncekv_service::ClusterStatus;
 use rand::{SeedableRng, rngs::SmallRng};
-use std::{fmt::Display, path::PathBuf, process::Command, sync::Arc, thread, time::Duration};
+use std::{
+    fmt::Display,
+    path::PathBuf,
+    process::Command,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 /// What every trial needs.
 #[derive(Clone, Debug, Default)]
@@ -27,7 +38,9 @@ pub struct Bench {
     pub settings: Vec<String>,
     /// Whether TLS and credentials are on.
     pub secure: bool,
-    /// Gives each node a file system of its own, on a drive that can lose power.
+    /// Gives each node drives and a tiny flash, and begins each trial by putting more than that holds.
+    pub drives: bool,
+    /// Gives each node a file system of its own, on a device that can lose power.
     pub disks: Option<FileSystem>,
     /// libfaketime, which gives each node a clock of its own.
     pub faketime: Option<PathBuf>,
@@ -39,17 +52,27 @@ pub(crate) struct Trial {
     pub rng: SmallRng,
     /// For client commands.
     pub binary: PathBuf,
+    /// When the operator last erased a drive.
+    pub erased_at: Option<Instant>,
 }
 
 impl Shape {
     /// So small that ranges split, and blocks are reused, within seconds.
     pub(crate) fn small(nodes: usize) -> Self {
-        Self::sized(nodes, "256MiB", "4MiB")
+        Self::sized(nodes, 256, "4MiB")
     }
 
-    pub(crate) fn sized(nodes: usize, capacity: &str, range_size: &str) -> Self {
-        let sizes = [format!("storage.capacity = {capacity:?}"), format!("range.max_size = {range_size:?}")];
-        Self { nodes, zones: 0, settings: sizes.into_iter().chain(["repair.after = \"4s\"".into()]).collect() }
+    pub(crate) fn sized(nodes: usize, capacity_mib: u64, range_size: &str) -> Self {
+        let settings = vec![format!("range.max_size = {range_size:?}"), "repair.after = \"4s\"".into()];
+        Self { nodes, zones: 0, capacity_mib, settings }
+    }
+
+    fn capacities(&self, has_drives: bool) -> Vec<String> {
+        let line = |key, mib| format!("storage.{key} = \"{mib}MiB\"");
+        match has_drives {
+            true => vec![line("capacity", FLASH_MIB), line("drive_capacity", self.capacity_mib / DRIVES as u64)],
+            false => vec![line("capacity", self.capacity_mib)],
+        }
     }
 }
 
@@ -60,14 +83,19 @@ impl Bench {
         let folder = tempfile::Builder::new().prefix("oncekv-faults-").tempdir_in(self.folder.canonicalize()?)?;
         let record = Arc::new(Record::new());
         let key = |line: &String| line.split('=').next().map(|key| key.trim().to_string());
+        shape.settings.extend(shape.capacities(self.drives));
         shape.settings.retain(|own| self.settings.iter().all(|given| key(given) != key(own)));
         shape.settings.extend(self.settings.iter().cloned());
         let cluster = Cluster::launch(self, folder.path(), &shape, record.clone())?;
         let client = Client::new(&cluster.endpoints(), &cluster.access, record.clone());
-        let mut trial = Trial { cluster, client, rng: SmallRng::seed_from_u64(self.seed), binary: self.binary.clone() };
+        let (rng, binary) = (SmallRng::seed_from_u64(self.seed), self.binary.clone());
+        let mut trial = Trial { cluster, client, rng, binary, erased_at: None };
         let run = || {
             trial.settle()?;
             let revoked = self.secure.then(|| trial.make_keys()).transpose()?;
+            if self.drives {
+                trial.put_cold_values()?;
+            }
             story(&mut trial)?;
             trial.judge()?;
             revoked.map_or(Ok(()), |revoked| trial.check_keys(&revoked))
@@ -101,7 +129,7 @@ impl Trial {
     /// Like [`eventually`], but gives up at once if a node dies.
     pub fn until<T>(&mut self, mut attempt: impl FnMut(&Client) -> Result<T>) -> Result<T> {
         eventually(DEADLINE, || match self.cluster.check_running() {
-            Ok(()) => attempt(&self.client).map(Ok),
+            Ok(()) => attempt(&self.client).map(Ok).inspect_err(|_| self.erase_foreign_drives()),
             Err(death) => Ok(Err(death)),
         })?
     }
@@ -150,6 +178,9 @@ impl Trial {
         self.cluster.start_all()?;
         self.cluster.check_understood()?;
         self.settle()?;
+        if self.cluster.bench().drives {
+            self.read_cold_values()?;
+        }
         self.client.record.check()?;
         let verified = self.client.verify(&self.binary)?;
         self.cluster.check_running()?;

@@ -10,7 +10,7 @@ use crate::{
     range::{Range, SETTLING_TIME},
 };
 use oncekv_service::{ClusterStatus, Health, NodeStatus, Outage};
-use oncekv_types::{Descriptor, DriveState, Key, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Role, Span, Tally};
+use oncekv_types::{Descriptor, Key, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Role, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How long a range may be between two leaders' reports, with its majority up, before it counts as unavailable.
@@ -125,9 +125,8 @@ impl<'a> Row<'a> {
 
     /// Even with no values on it, the node has lost its room.
     fn has_all_drives(&self) -> bool {
-        let mut drives = self.status.metrics.disk.tiers.iter().flat_map(|tiers| &tiers.drives);
-        !self.status.up
-            || (drives.all(|drive| drive.state == DriveState::Up) && !self.node.metrics.disk.lacks_a_drive())
+        let disk = &self.status.metrics.disk;
+        !self.status.up || !(disk.lacks_drive() || disk.has_unreachable_values())
     }
 
     fn takes_puts(&self) -> bool {
@@ -151,7 +150,7 @@ impl<'a> Census<'a> {
         let vouched_for = !range.lagging.contains(&id) && (node.recovered || !node.lacks_replicas());
         let present = status.up && (node.recovered || (vouched_for && range.claimant.is_some()));
         // A leader never says that it lags itself.
-        let is_able = !node.metrics.disk.stalled && !node.metrics.disk.lacks_a_drive();
+        let is_able = !node.metrics.disk.stalled && !node.metrics.disk.has_unreachable_values();
         let confirmed = present && vouched_for && is_able;
         let was_sound = range.unconfirmed_since(self.now).is_some_and(|since| node.was_steady(since));
         let excused = present && was_sound && is_able;

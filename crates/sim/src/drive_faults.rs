@@ -69,12 +69,7 @@ fn relist(cluster: &mut Cluster, node: usize, bay: usize, is_listed: bool) {
 /// Returns the drive that was there.
 pub fn replace(cluster: &mut Cluster, node: usize, bay: usize, drive: HardDisk) -> HardDisk {
     perhaps_crash(cluster, node);
-    let mut media = cluster.machines[node].media();
-    media.has_lost_a_drive = true;
-    // A drive from an earlier flash is another folder's.
-    media.has_met_other_drives |= drive.taken_by.is_some_and(|lineage| lineage != media.lineage);
-    drop(media);
-    cluster.swap_drive(node, bay, drive)
+    cluster.lose_drive(node, bay, drive)
 }
 
 fn perhaps_crash(cluster: &mut Cluster, node: usize) {

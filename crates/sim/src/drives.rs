@@ -77,13 +77,23 @@ impl Cluster {
 
     /// As the node reports them.
     pub fn drives(&self, node: usize) -> Vec<DriveMetrics> {
-        self.metrics(node).disk.tiers.map_or(Vec::new(), |tiers| tiers.drives)
+        self.metrics(node).disk.drives().into()
     }
 
     /// Whatever is wrong at the path stays so. Returns the drive that was there.
     pub fn swap_drive(&mut self, node: usize, bay: usize, drive: HardDisk) -> HardDisk {
         self.end_mount(node, bay, Absence::Unlabelled);
         std::mem::replace(&mut self.machines[node].media().drives[bay], drive)
+    }
+
+    /// The same, for one that lacks what this one had.
+    pub fn lose_drive(&mut self, node: usize, bay: usize, drive: HardDisk) -> HardDisk {
+        let mut media = self.machines[node].media();
+        media.has_lost_a_drive = true;
+        // A drive from an earlier flash is another folder's.
+        media.has_met_other_drives |= drive.taken_by.is_some_and(|lineage| lineage != media.lineage);
+        drop(media);
+        self.swap_drive(node, bay, drive)
     }
 
     /// `None` ends the trouble.

@@ -70,15 +70,14 @@ pub struct DiskMetrics {
 
 impl DiskMetrics {
     /// Whether it has values on a drive that can't give them. Its node is then no whole copy of any range.
-    pub fn lacks_a_drive(&self) -> bool {
+    pub fn has_unreachable_values(&self) -> bool {
         self.tiers.as_ref().is_some_and(|tiers| tiers.unreachable_bytes > 0)
     }
 
     /// If so: `Away` while any such drive is waited for, and otherwise `Lost`.
     pub fn worst_drive(&self) -> Option<DriveState> {
-        let mut drives = self.tiers.iter().flat_map(|tiers| &tiers.drives);
-        let waits = drives.any(|drive| drive.state == DriveState::Away && drive.live_bytes > 0);
-        self.lacks_a_drive().then_some(if waits { DriveState::Away } else { DriveState::Lost })
+        let waits = self.drives().iter().any(|drive| drive.state == DriveState::Away && drive.live_bytes > 0);
+        self.has_unreachable_values().then_some(if waits { DriveState::Away } else { DriveState::Lost })
     }
 
     /// Whether it is full, or so nearly that the larger puts don't fit.

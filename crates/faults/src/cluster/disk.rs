@@ -1,6 +1,6 @@
-//! A real file system of one node's own, on a loop device over a [`Drive`]. It needs root.
+//! A real file system of one node's own, on a loop device over a [`Device`]. It needs root.
 
-use super::drive::Drive;
+use super::device::Device;
 use crate::{DEADLINE, eventually, output_of};
 use anyhow::{Context, Result, ensure};
 use std::{
@@ -20,7 +20,7 @@ pub enum FileSystem {
 }
 
 pub struct Disk {
-    pub drive: Drive,
+    pub device: Device,
     image: PathBuf,
     pub folder: PathBuf,
     mounted: Cell<bool>,
@@ -29,14 +29,14 @@ pub struct Disk {
 impl Disk {
     pub fn make(folder: &Path, file_system: FileSystem) -> Result<Self> {
         let image = folder.with_extension("drive");
-        let drive = Drive::appear_at(&image, SIZE_BYTES).context("disks need root")?;
+        let device = Device::appear_at(&image, SIZE_BYTES).context("disks need root")?;
         let (program, options): (_, &[_]) = match file_system {
             FileSystem::Ext4 => ("mkfs.ext4", &["-F", "-m0", "-Enodiscard,lazy_itable_init=0"]),
             FileSystem::Xfs => ("mkfs.xfs", &["-K", "-dfile", "-ssize=512", "-dsize=1280m"]),
         };
         output_of(Command::new(program).arg("-q").args(options).arg(&image))?;
         fs::create_dir(folder)?;
-        let disk = Self { drive, image, folder: folder.into(), mounted: false.into() };
+        let disk = Self { device, image, folder: folder.into(), mounted: false.into() };
         disk.mount()?;
         Ok(disk)
     }
@@ -64,7 +64,7 @@ impl Disk {
     /// After the drive has lost power: forgets all that the kernel had cached, and has the file system recover.
     pub fn reboot(&self) -> Result<()> {
         self.unmount()?;
-        self.drive.power_on();
+        self.device.power_on();
         self.mount()
     }
 }

@@ -36,7 +36,7 @@ impl Part {
         match relative.extension().and_then(|ending| ending.to_str()) {
             _ if relative.starts_with("index") => Self::Index,
             _ if relative.starts_with("journal") => Self::Journal,
-            Some("log" | "sorted") => Self::Values,
+            Some("log" | "sorted" | "cold") => Self::Values,
             _ => Self::Other,
         }
     }

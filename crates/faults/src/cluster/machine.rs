@@ -12,7 +12,7 @@ impl Cluster {
     }
 
     pub fn set_stalled(&self, node: usize, stalled: bool) -> Result<()> {
-        self.disk(node).map(|disk| disk.drive.set_stalled(stalled))
+        self.disk(node).map(|disk| disk.device.set_stalled(stalled))
     }
 
     pub fn sync_disk(&self, node: usize) -> Result<()> {
@@ -23,7 +23,7 @@ impl Cluster {
     pub fn fail_disk(&mut self, node: usize, rng: &mut SmallRng) -> Result<String> {
         self.note_witnesses(node);
         self.nodes[node].may_exit = Some(1);
-        Ok(format!("{} lost {}", name(node), self.disk(node)?.drive.power_off(rng)))
+        Ok(format!("{} lost {}", name(node), self.disk(node)?.device.power_off(rng)))
     }
 
     /// Ends the nodes whose disks have failed, and mounts those again.

@@ -1,8 +1,9 @@
 //! Real `oncekv serve` processes on loopback, and the things that can be done to them. None outlives its cluster.
 
 mod clock;
+mod device;
 mod disk;
-mod drive;
+pub mod drives;
 pub mod files;
 mod machine;
 mod network;
@@ -42,6 +43,8 @@ pub struct Shape {
     pub nodes: usize,
     /// Nodes take them in turn. Zero for none.
     pub zones: usize,
+    /// Each node's. With drives, they share it, beside the least flash.
+    pub capacity_mib: u64,
     /// Lines for each node's configuration, such as `range.max_size = "4MiB"`.
     pub settings: Vec<String>,
 }
@@ -135,8 +138,10 @@ impl Cluster {
             may_exit: None,
             may_be_retired: false,
         });
+        let drives = self.drives(node);
+        let listed = if drives.is_empty() { String::new() } else { format!("drives = {drives:?}\n") };
         let config = format!(
-            "name = \"{name}\"\ncluster = \"faults\"\ndir = {:?}\n{entry} = {:?}\n\
+            "name = \"{name}\"\ncluster = \"faults\"\ndir = {:?}\n{entry} = {:?}\n{listed}\
              http.listen = \"{http}\"\ns3.listen = \"{s3}\"\n\
              peer.listen = \"{peer}\"\npeer.advertise = \"{proxy}\"\n{}\n",
             self.data(node),
@@ -144,6 +149,7 @@ impl Cluster {
             self.settings.join("\n")
         );
         fs::write(self.file(node, "toml"), config)?;
+        drives.iter().try_for_each(|drive| self.label_drive(node, drive))?;
         self.network.serve(listener, node, peer)?;
         Ok(node)
     }

@@ -3,6 +3,7 @@
 //! Any nodes may crash, freeze, reboot or be cut off at any time. But once one has lost disk state, no other does
 //! until the cluster is healthy again and, after damage, until `verify` passes.
 
+mod drives;
 mod machine;
 mod successor;
 
@@ -61,20 +62,40 @@ pub enum Fault {
     Drain,
     /// `oncekv purge` runs to its end, or until some nodes crash or lose power
     Purge,
-    /// Some or all nodes lose power, and their drives lose or tear what was not flushed. Needs --disks
+    /// Some or all nodes lose power, and their disks lose or tear what was not flushed. Needs --disks
     PowerCut,
-    /// A node's drive stops answering for a while. Needs --disks
+    /// A node's disk stops answering for a while. Needs --disks
     StallDisk,
-    /// A node's drive loses its cache and fails every request, until it is mounted again. Needs --disks
+    /// A node's disk loses its cache and fails every request, until it is mounted again. Needs --disks
     FailDisk,
     /// The time of day jumps on some nodes. Needs --faketime
     WrongClock,
+    /// A drive hangs for a while. Needs --drives
+    HangDrive,
+    /// A drive leaves an empty mount point for a while. Needs --drives
+    UnmountDrive,
+    /// A new drive takes one's place. Needs --drives
+    SwapDrive,
+    /// A drive comes back as an earlier copy. Needs --drives
+    OldDrive,
+    /// A file on a drive has bits flipped, is cut short or is removed. Needs --drives
+    DamageDrive,
+    /// A node's drives exchange their paths. Needs --drives
+    ExchangeDrives,
 }
 
 impl Fault {
     fn loses_data(self) -> bool {
         use Fault::*;
-        matches!(self, EmptyDisk | OldDisk | ReplacedDisk | Namesake | Damage | FailDisk)
+        matches!(
+            self,
+            EmptyDisk | OldDisk | ReplacedDisk | Namesake | Damage | FailDisk | SwapDrive | OldDrive | DamageDrive
+        )
+    }
+
+    pub(crate) fn is_of_a_drive(self) -> bool {
+        use Fault::*;
+        matches!(self, HangDrive | UnmountDrive | SwapDrive | OldDrive | DamageDrive | ExchangeDrives)
     }
 
     /// Those that can be made on this bench.
@@ -82,7 +103,7 @@ impl Fault {
         let possible = |fault: &Self| match fault {
             Self::PowerCut | Self::StallDisk | Self::FailDisk => bench.disks.is_some(),
             Self::WrongClock => bench.faketime.is_some(),
-            _ => true,
+            _ => bench.drives || !fault.is_of_a_drive(),
         };
         <Self as clap::ValueEnum>::value_variants().iter().copied().filter(possible).collect()
     }
@@ -312,6 +333,11 @@ impl Nemesis {
                 trial.fail_disk(node)
             }
             Fault::WrongClock => trial.wrong_clocks(),
+            Fault::HangDrive | Fault::UnmountDrive | Fault::ExchangeDrives => trial.strike_drive(fault, node),
+            Fault::SwapDrive | Fault::OldDrive | Fault::DamageDrive => {
+                self.wound = Some(if fault == Fault::DamageDrive { Wound::Damage } else { Wound::Loss });
+                trial.strike_drive(fault, node)
+            }
         }
     }
 

@@ -31,7 +31,7 @@ fn key(number: usize) -> String {
 }
 
 pub fn backups(bench: &Bench, time: Duration) -> Result<()> {
-    bench.trial(Shape::sized(4, "1GiB", "2MiB"), |trial| {
+    bench.trial(Shape::sized(4, 1024, "2MiB"), |trial| {
         trial.client.must_write(&large_put(&key(KEYS), &mut trial.rng))?;
         let mut crowd = Crowd::default();
         for id in 0..4 {

@@ -18,7 +18,7 @@ use std::{
 };
 
 pub fn full_disk(bench: &Bench) -> Result<()> {
-    bench.trial(Shape::sized(3, "96MiB", "8MiB"), |trial| {
+    bench.trial(Shape::sized(3, 96, "8MiB"), |trial| {
         let mut keys = Vec::new();
         while trial.client.record.tally().count(&[507]) < 10 {
             ensure!(keys.len() < 1000, "500 MB were sent to nodes of 96 MiB, with no 507");
@@ -109,7 +109,7 @@ fn flood(trial: &mut Trial, slow: usize) -> Result<bool> {
 pub fn overload(bench: &Bench) -> Result<()> {
     const LARGEST_BYTES: usize = 16 << 20;
     // Its slow clients speak plain HTTP.
-    Bench { secure: false, ..bench.clone() }.trial(Shape::sized(3, "1GiB", "64MiB"), |trial| {
+    Bench { secure: false, ..bench.clone() }.trial(Shape::sized(3, 1024, "64MiB"), |trial| {
         trial.client.must_write_all(&puts("large/", 4, LARGEST_BYTES))?;
         let address = trial.client.endpoint().http.trim_start_matches("http://").to_string();
         let (address, almost_all) = (&address, &vec![7; LARGEST_BYTES - 1]);

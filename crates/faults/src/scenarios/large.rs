@@ -23,7 +23,7 @@ pub fn large_put(key: &str, rng: &mut SmallRng) -> Change {
 }
 
 pub fn large_values(bench: &Bench, fault_time: Duration) -> Result<()> {
-    bench.trial(Shape::sized(4, "1GiB", "16MiB"), |trial| {
+    bench.trial(Shape::sized(4, 1024, "16MiB"), |trial| {
         trial.client.must_make_bucket()?;
         trial.client.must_write(&large_put("faults/http/cold", &mut trial.rng))?;
         let (mut crowd, uploads) = (Crowd::default(), Arc::new(Mutex::new(Vec::new())));

@@ -54,7 +54,7 @@ pub fn old_retries(bench: &Bench) -> Result<()> {
 pub fn long_absence(bench: &Bench) -> Result<()> {
     const CAPACITY_BYTES: u64 = 256 << 20;
     const ABSENT: usize = 2;
-    bench.trial(Shape::sized(3, "256MiB", "32MiB"), |trial| {
+    bench.trial(Shape::sized(3, 256, "32MiB"), |trial| {
         for way in ["frozen", "cut off", "dead"] {
             trial.settle()?;
             match way {

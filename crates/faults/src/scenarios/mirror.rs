@@ -142,7 +142,7 @@ fn command(source: &Trial, target: &Trial, prefix: &'static str) -> impl Fn() ->
 }
 
 pub fn mirror(bench: &Bench, time: Duration) -> Result<()> {
-    let (shape, other) = (Shape::sized(3, "1GiB", "1MiB"), Bench { seed: !bench.seed, ..bench.clone() });
+    let (shape, other) = (Shape::sized(3, 1024, "1MiB"), Bench { seed: !bench.seed, ..bench.clone() });
     bench.trial(shape.clone(), |source| {
         other.trial(shape, |target| {
             let result = mirror_under_faults(source, target, time);

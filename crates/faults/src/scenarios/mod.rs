@@ -29,6 +29,8 @@ pub enum Scenario {
     Crashes,
     /// Each kind of fault once, on four nodes under load
     EveryFault,
+    /// Each fault of a drive once, with full drives, a purge, and flash that is lost or old beside its drives
+    DriveFaults,
     /// After kill -9 of all nodes, any two of three serve again
     AnyTwo,
     /// A node that is cut off refuses reads, scans and writes, while the others serve
@@ -102,6 +104,14 @@ impl Scenario {
         match self {
             Self::Crashes => soak(bench, 3, 15, &[Fault::KillLeader, Fault::KillAll]),
             Self::EveryFault => soak(bench, 4, 0, &Fault::possible(bench)),
+            Self::DriveFaults => {
+                let bench = Bench { drives: true, ..bench.clone() };
+                let mut faults = Fault::possible(&bench);
+                faults.retain(|it| {
+                    it.is_of_a_drive() || matches!(it, Fault::EmptyDisk | Fault::OldDisk | Fault::Fill | Fault::Purge)
+                });
+                soak(&bench, 3, 0, &faults)
+            }
             Self::AnyTwo => quorum::any_two(bench),
             Self::CutOff => quorum::cut_off(bench),
             Self::EmptyDisk => quorum::forgetful(bench, quorum::Loss::Empty),

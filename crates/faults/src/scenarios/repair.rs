@@ -15,7 +15,7 @@ pub fn catch_up(bench: &Bench) -> Result<()> {
     const KEYS: usize = 1000;
     const VALUE_BYTES: usize = 100_000;
     const KEY_AND_VERSION_BYTES: usize = 100;
-    bench.trial(Shape::sized(3, "384MiB", "32MiB"), |trial| {
+    bench.trial(Shape::sized(3, 384, "32MiB"), |trial| {
         let (absent, keys) = (2, puts("doc/", KEYS, VALUE_BYTES));
         trial.client.must_write_all(&keys)?;
         trial.settle()?;

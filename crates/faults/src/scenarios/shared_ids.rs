@@ -30,7 +30,7 @@ impl Call {
 }
 
 pub fn shared_ids(bench: &Bench) -> Result<()> {
-    bench.trial(Shape::sized(4, "1GiB", "16MiB"), |trial| {
+    bench.trial(Shape::sized(4, 1024, "16MiB"), |trial| {
         trial.client.must_make_bucket()?;
         let (mut crowd, answered_retries) = (Crowd::default(), Arc::new(AtomicU64::new(0)));
         for id in 0..6 {

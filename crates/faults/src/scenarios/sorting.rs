@@ -29,7 +29,7 @@ fn any_change(rng: &mut SmallRng) -> Change {
 }
 
 pub fn sorting(bench: &Bench, rounds: usize) -> Result<()> {
-    bench.trial(Shape::sized(3, "256MiB", "16MiB"), |trial| {
+    bench.trial(Shape::sized(3, 256, "16MiB"), |trial| {
         let mut crowd = Crowd::default();
         for id in 0..3 {
             // So light that the disks still count as idle.

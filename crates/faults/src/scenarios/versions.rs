@@ -10,7 +10,7 @@ use std::{sync::Arc, thread, time::Duration};
 const KEPT_OF_EACH_KEY: usize = 60;
 
 pub fn versions(bench: &Bench, fault_time: Duration) -> Result<()> {
-    bench.trial(Shape::sized(4, "1GiB", "8MiB"), |trial| {
+    bench.trial(Shape::sized(4, 1024, "8MiB"), |trial| {
         trial.until(|client| client.call_with("PUT", "/v1/rules/kept/", r#"{"history":{}}"#))?;
         trial.until(|client| client.call_with("PUT", "/v1/rules/faults/", r#"{"history":{"for":"3s"}}"#))?;
         trial.client.must_make_bucket()?;

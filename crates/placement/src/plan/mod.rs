@@ -171,7 +171,7 @@ impl Planner<'_> {
     fn is_ailing(&self, range: &Range, slot: Slot) -> bool {
         let node = self.node(slot);
         (range.lagging.contains(&node.id) && !node.recovered)
-            || node.metrics.disk.lacks_a_drive()
+            || node.metrics.disk.has_unreachable_values()
             || matches!(self.condition(range, node), Condition::Absent | Condition::GivenUp)
     }
 

@@ -14,6 +14,7 @@ mod dates;
 mod dates_ahead;
 mod deltas;
 mod discoveries;
+mod drives;
 mod edits;
 mod estimates;
 mod expiry;

@@ -71,12 +71,12 @@ struct Shared {
     resumed: Condvar,
 }
 
-pub struct Drive {
+pub struct Device {
     shared: Arc<Shared>,
     _session: BackgroundSession,
 }
 
-impl Drive {
+impl Device {
     pub fn appear_at(path: &Path, size_bytes: usize) -> Result<Self> {
         File::create(path)?;
         let shared = Arc::new(Shared { media: Mutex::new(Media::new(size_bytes)), resumed: Condvar::new() });

@@ -1,0 +1,210 @@
+//! Hard disks beside the flash, which hang, go away, are lost and return.
+
+use crate::{fill, members, tell, version};
+use oncekv_service::{Health, Response};
+use oncekv_sim::{Cluster, Load, Shape, Trouble, ms, secs};
+use oncekv_types::{DriveState, Error, NodeId};
+use oncekv_wire::{Message, Op};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
+
+const KEYS: usize = 24;
+
+/// Every value goes to the one drive at once.
+fn cold(nodes: usize, repair_after: Duration) -> Shape {
+    let mut shape = Shape { nodes, ..Shape::default() };
+    (shape.drives.count, shape.drives.capacity_bytes, shape.drives.probe_every) = (1, 256 << 20, secs(1));
+    let storage = &mut shape.settings.storage;
+    (storage.cache_bytes, storage.cold.sweep_above_percent, storage.cold.sweep_to_percent) = (0, 0, 0);
+    shape.settings.repair_after = repair_after;
+    shape
+}
+
+fn live_bytes(cluster: &Cluster, node: usize) -> u64 {
+    cluster.drives(node).iter().map(|drive| drive.live_bytes).sum()
+}
+
+fn put_cold_values(cluster: &mut Cluster, keys: usize) {
+    fill(cluster, 0, 0..keys, 8000);
+    cluster.eventually("not moved", |cluster| {
+        let bytes: u64 = cluster.nodes().map(|node| live_bytes(cluster, node)).sum();
+        (bytes >= 3 * 8000 * keys as u64).then_some(()).ok_or(format!("{bytes} bytes are on drives"))
+    });
+    cluster.wait_until_healthy();
+}
+
+fn unmount(cluster: &mut Cluster, node: usize) {
+    cluster.trouble_drive(node, 0, Some(Trouble::Unmounted));
+    cluster.sleep(secs(4));
+    assert_ne!(cluster.drives(node)[0].state, DriveState::Up);
+}
+
+fn get_all(cluster: &mut Cluster, node: usize) {
+    (0..KEYS).for_each(|number| _ = version(cluster.get(node, &Load::key(number))));
+}
+
+#[test]
+fn while_a_drive_hangs_gets_go_to_peers_and_no_put_or_start_waits() {
+    tell(cold(3, secs(600)), |cluster| {
+        put_cold_values(cluster, KEYS);
+        let [leader, ..] = members(cluster, &Load::key(0));
+        cluster.trouble_drive(leader, 0, Some(Trouble::Hangs));
+        let began = cluster.now;
+        get_all(cluster, leader);
+        assert!(cluster.now - began < secs(6), "the gets took {:?}", cluster.now - began);
+
+        cluster.nodes().for_each(|node| cluster.trouble_drive(node, 0, Some(Trouble::Hangs)));
+        cluster.kill(leader);
+        cluster.start(leader);
+        cluster.sleep(secs(3));
+        let checkpoints = cluster.metrics(leader).disk.checkpoints_total;
+        for number in 0..80 {
+            let began = cluster.now;
+            version(cluster.put(leader, &format!("new/{number}"), 8000));
+            assert!(cluster.now - began < ms(200), "a put took {:?}", cluster.now - began);
+            cluster.sleep(ms(500));
+        }
+        let disk = cluster.metrics(leader).disk;
+        assert!(disk.checkpoints_total > checkpoints && disk.damaged_values_total == 0, "{disk:?}");
+    });
+}
+
+#[test]
+fn while_a_drive_is_away_only_its_own_node_may_stop_and_its_return_copies_nothing() {
+    for place in 0..2 {
+        tell(cold(3, secs(600)), |cluster| {
+            put_cold_values(cluster, KEYS);
+            let lacking = members(cluster, &Load::key(0))[place];
+            let fetched_bytes = cluster.metrics(lacking).catch_up_bytes_total;
+            unmount(cluster, lacking);
+            let status = cluster.status(0).unwrap();
+            let may_stop = status.nodes.iter().filter(|it| it.safe_to_stop).map(|it| NodeId::of(&it.name));
+            assert_eq!((status.health, Vec::from_iter(may_stop)), (Health::Degraded, vec![cluster.id(lacking)]));
+            assert_eq!(status.ranges_at_risk, status.ranges);
+            assert!(cluster.verify().is_err() && !cluster.purge(None).problems.is_empty());
+
+            cluster.trouble_drive(lacking, 0, None);
+            cluster.wait_until_healthy();
+            assert_eq!(cluster.metrics(lacking).catch_up_bytes_total, fetched_bytes);
+        });
+    }
+}
+
+#[test]
+fn a_drain_waits_for_another_members_drive_but_not_for_its_own_nodes() {
+    for place in 0..2 {
+        tell(cold(4, secs(600)), |cluster| {
+            put_cold_values(cluster, KEYS);
+            let nodes = members(cluster, &Load::key(0));
+            let (lacking, drained) = (nodes[place], nodes[2]);
+            unmount(cluster, lacking);
+            cluster.set_draining(drained, true);
+            cluster.sleep(secs(40));
+            assert!(members(cluster, &Load::key(0)).contains(&drained));
+
+            cluster.set_draining(drained, false);
+            cluster.set_draining(lacking, true);
+            assert!(cluster.run_until(secs(60), |cluster| cluster.metrics(lacking).replicas == 0));
+            cluster.set_draining(lacking, false);
+        });
+    }
+}
+
+#[test]
+fn a_lost_drive_is_repaired_in_many_ranges_at_once_and_from_both_peers() {
+    let mut shape = cold(3, secs(600));
+    shape.settings.range_max_bytes = 64 << 10;
+    tell(shape, |cluster| {
+        put_cold_values(cluster, 100);
+        cluster.sleep(secs(20));
+        // Its peers' drives are slow.
+        cluster.shape.drives.job_time = ms(400)..ms(800);
+        let asked = Rc::new(RefCell::new(BTreeSet::new()));
+        let seen = asked.clone();
+        cluster.script.censor = Some(Box::new(move |from, to, message| {
+            if from == 0 && matches!(message, Message::Call { op: Op::Fetch(_), .. }) {
+                seen.borrow_mut().insert(to);
+            }
+            false
+        }));
+        let (blank, ranges) = (cluster.blank_drive(), cluster.routes(0).len());
+        cluster.lose_drive(0, 0, blank);
+        assert!(cluster.run_until(secs(20), |_| !asked.borrow().is_empty()));
+        let began = cluster.now;
+        assert!(cluster.run_until(secs(60), |cluster| cluster.metrics(0).disk.missing_values == 0));
+        let took = cluster.now - began;
+        assert!(ranges > 12 && took < ms(300) * ranges as u32, "{ranges} ranges took {took:?}");
+        assert_eq!(asked.borrow().len(), 2);
+        cluster.shape.drives.job_time = ms(1)..ms(4);
+    });
+}
+
+#[test]
+fn drives_that_were_all_taken_for_lost_bring_their_values_back() {
+    tell(cold(3, secs(5)), |cluster| {
+        put_cold_values(cluster, KEYS);
+        cluster.nodes().for_each(|node| unmount(cluster, node));
+        cluster.sleep(secs(30));
+        assert_eq!(cluster.get(0, &Load::key(0)), Err(Error::Unreadable));
+        assert_eq!(cluster.status(0).unwrap().health, Health::Unavailable);
+        cluster.cut_power(1);
+        cluster.start(1);
+        cluster.trouble_drive(1, 0, None);
+        cluster.eventually("value lost", |cluster| cluster.scan_all(0));
+        get_all(cluster, 2);
+    });
+}
+
+#[test]
+fn recover_removes_no_key_whose_value_may_be_on_a_survivors_drive() {
+    tell(cold(4, secs(600)), |cluster| {
+        put_cold_values(cluster, KEYS);
+        let [kept, lender, lost] = members(cluster, &Load::key(0));
+        // The copy that is kept has the later log, and none of the values. The other survivor can't vote.
+        cluster.kill(lender);
+        version(cluster.put(kept, "later", 100));
+        cluster.destroy(lost);
+        cluster.cut_power(lender);
+        let blank = cluster.blank_drive();
+        cluster.lose_drive(kept, 0, blank);
+        cluster.start(lender);
+        cluster.trouble_drive(lender, 0, Some(Trouble::Unmounted));
+        cluster.cut_power(kept);
+        cluster.start(kept);
+        cluster.sleep(secs(70));
+
+        let plan = cluster.eventually("no preview", |cluster| cluster.plan_recovery(kept));
+        assert_eq!(plan.with_away_drives, [format!("n{lender}")]);
+        assert_eq!(plan.with_lost_drives, [format!("n{kept}")]);
+        // As if the drive had gone away after the preview.
+        let users = plan.rescues.last().unwrap();
+        assert_eq!(cluster.call(kept, users.request()), Err(Error::Unavailable));
+
+        cluster.trouble_drive(lender, 0, None);
+        cluster.sleep(secs(3));
+        for rescue in &plan.rescues {
+            let Ok(Response::Setbacks(setbacks)) = cluster.call(kept, rescue.request()) else { panic!("{rescue:?}") };
+            assert_eq!(setbacks.keys, []);
+        }
+        cluster.accept_losses_of(&plan.rescues);
+        get_all(cluster, kept);
+        cluster.take_over(lost);
+    });
+}
+
+#[test]
+fn recover_takes_back_the_values_of_a_lost_drive_that_has_returned() {
+    tell(cold(3, secs(5)), |cluster| {
+        put_cold_values(cluster, KEYS);
+        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+        unmount(cluster, 0);
+        cluster.sleep(secs(70));
+        let plan = cluster.eventually("no preview", |cluster| cluster.plan_recovery(0));
+        assert_eq!(plan.with_lost_drives, ["n0"]);
+        cluster.trouble_drive(0, 0, None);
+        assert!(cluster.run_until(secs(5), |cluster| cluster.drives(0)[0].state == DriveState::Up));
+        plan.rescues.iter().rev().for_each(|rescue| _ = cluster.call(0, rescue.request()).unwrap());
+        cluster.accept_losses_of(&plan.rescues);
+        get_all(cluster, 0);
+        [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+    });
+}
