@@ -228,7 +228,9 @@ impl Pace {
     pub fn judge(&mut self, node: &Node, now: Moment, norm: Option<Norm>, is_continuous: bool) {
         self.output.note(now, node.metrics.disk.written_bytes_total);
         let sign = norm.filter(|_| is_continuous).and_then(|norm| self.sign(node, &norm));
-        self.has_caught_up = is_continuous && node.recovered && (self.has_caught_up || node.behind.count == 0);
+        // Leaders find a node that lacks a drive behind in every range. Taken for slow, it would lose all its replicas.
+        let is_sound = node.recovered && !node.metrics.disk.has_unreachable_values();
+        self.has_caught_up = is_continuous && is_sound && (self.has_caught_up || node.behind.count == 0);
         self.looks_slow.note(now, sign.is_some());
         let is_excused = sign == Some(Slowness::Late) && norm.is_some_and(|norm| norm.is_burdened(node));
         self.looks_faulty.note(now, sign.is_some() && !is_excused);

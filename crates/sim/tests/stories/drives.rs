@@ -99,7 +99,8 @@ fn a_drain_waits_for_another_members_drive_but_not_for_its_own_nodes() {
             unmount(cluster, lacking);
             cluster.set_draining(drained, true);
             cluster.sleep(secs(40));
-            assert!(members(cluster, &Load::key(0)).contains(&drained));
+            let now = members(cluster, &Load::key(0));
+            assert!(now.contains(&drained) && now.contains(&lacking), "the members are {now:?}");
 
             cluster.set_draining(drained, false);
             cluster.set_draining(lacking, true);
@@ -142,7 +143,7 @@ fn a_lost_drive_is_repaired_in_many_ranges_at_once_and_from_both_peers() {
 fn drives_that_were_all_taken_for_lost_bring_their_values_back() {
     tell(cold(3, secs(5)), |cluster| {
         put_cold_values(cluster, KEYS);
-        cluster.nodes().for_each(|node| unmount(cluster, node));
+        cluster.nodes().for_each(|node| cluster.trouble_drive(node, 0, Some(Trouble::Unmounted)));
         cluster.sleep(secs(30));
         assert_eq!(cluster.get(0, &Load::key(0)), Err(Error::Unreadable));
         assert_eq!(cluster.status(0).unwrap().health, Health::Unavailable);
@@ -182,8 +183,7 @@ fn recover_removes_no_key_whose_value_may_be_on_a_survivors_drive() {
         cluster.trouble_drive(lender, 0, None);
         cluster.sleep(secs(3));
         for rescue in &plan.rescues {
-            let Ok(Response::Setbacks(setbacks)) = cluster.call(kept, rescue.request()) else { panic!("{rescue:?}") };
-            assert_eq!(setbacks.keys, []);
+            assert_eq!(cluster.call(kept, rescue.request()), Ok(Response::Done), "no key has a setback");
         }
         cluster.accept_losses_of(&plan.rescues);
         get_all(cluster, kept);
