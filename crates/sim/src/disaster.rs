@@ -89,7 +89,7 @@ impl Cluster {
         self.check_history();
 
         self.sleep(rescue::WAIT);
-        self.hide_a_drive_from_recovery();
+        self.hide_a_drive_from_recovery(&dead);
         let mut recovery = Recovery { agreed, ..Recovery::default() };
         self.recover_until(&mut recovery, |_| Ok(()));
         // Otherwise ranges may still be waiting as the lost nodes are replaced.
@@ -136,12 +136,13 @@ impl Cluster {
     }
 
     /// A survivor's drive is away for a while, during the preview or the recovery itself.
-    fn hide_a_drive_from_recovery(&mut self) {
+    fn hide_a_drive_from_recovery(&mut self, dead: &[usize]) {
         if self.bays().is_empty() || self.dice.chance(30) {
             return;
         }
-        let (node, bay) = (self.any_node(), self.dice.within(self.bays()));
-        let (delay, time) = (self.dice.within(ms(0)..secs(10)), self.dice.spread(ms(500)..secs(8)));
+        let node = self.dice.pick_any(self.nodes().filter(|node| !dead.contains(node))).expect("one survives");
+        let bay = self.dice.within(self.bays());
+        let (delay, time) = (self.dice.within(ms(0)..secs(12)), self.dice.spread(secs(2)..secs(16)));
         self.after(delay, move |cluster| cluster.trouble_drive(node, bay, Some(Trouble::Unmounted)));
         self.after(delay + time, move |cluster| cluster.trouble_drive(node, bay, None));
     }

@@ -23,6 +23,8 @@ pub fn trouble(cluster: &mut Cluster, node: usize, trouble: Trouble) {
 
 /// Something else takes its file system's space.
 pub fn fill(cluster: &mut Cluster, node: usize) {
+    // Otherwise the node sees it coming.
+    cluster.run_until(secs(1), |cluster| cluster.machines[node].is_writing_to_a_drive());
     let (bay, left_bytes) = (cluster.dice.within(cluster.bays()), cluster.dice.pick(&[0, 6000, 40_000]));
     let used_bytes = cluster.machines[node].media().drives[bay].used_bytes();
     cluster.machines[node].bays()[bay].room_bytes = used_bytes + left_bytes;

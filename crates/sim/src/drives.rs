@@ -6,7 +6,7 @@ use crate::{
     disk::path_of,
     ms, secs,
 };
-use oncekv_node::Event;
+use oncekv_node::{Effect, Event};
 use oncekv_storage::disk::{Absence, DiskError, Done, DriveJob, JobId, MountId, Purpose};
 use oncekv_types::{DriveMetrics, DriveProblem, DriveState};
 use oncekv_wire::{Body, FollowerState, Message};
@@ -181,16 +181,18 @@ impl Cluster {
         if here.iter().all(|drive| drive.state == DriveState::Up) {
             self.machines[node].bays()[bay].absent_since = None;
         }
-        let is_foreign = |drive: &DriveMetrics| drive.problem == Some(DriveProblem::Foreign);
-        if here.iter().any(is_foreign) && self.machines[node].bays()[bay].mount.is_ok() && self.dice.chance(30) {
-            let media = self.machines[node].media();
-            if media.drives[bay].taken_by.is_none() {
-                return;
-            }
-            assert!(!media.knows_its_files(), "own drive refused: n{node} takes drive {bay} for another folder's");
+        let has = |problem| here.iter().any(|drive| drive.problem.as_ref() == Some(&problem));
+        let (is_foreign, is_duplicate) = (has(DriveProblem::Foreign), has(DriveProblem::Duplicate));
+        let machine = &self.machines[node];
+        // Otherwise the node has yet to see what is there now.
+        let is_current = machine.bays()[bay].mount.is_ok() && machine.media().drives[bay].taken_by.is_some();
+        if (is_foreign || is_duplicate) && is_current && self.dice.chance(30) {
+            let media = machine.media();
+            let is_provoked = if is_foreign { !media.knows_its_files() } else { media.has_lost_a_drive };
+            assert!(is_provoked, "own drive refused: n{node} says {here:?}");
             drop(media);
-            tracing::info!("drive {bay} of n{node} is erased, since it is another folder's");
-            self.coverage.hit("drive: another folder's erased");
+            tracing::info!("drive {bay} of n{node} is erased");
+            self.coverage.hit(if is_foreign { "drive: another folder's erased" } else { "drive: a duplicate erased" });
             let blank = self.blank_drive();
             self.swap_drive(node, bay, blank);
         }
@@ -317,8 +319,8 @@ impl Cluster {
     }
 
     /// A replica must not say that it lacks nothing, while a drive with values is away.
-    pub(crate) fn check_claim(&mut self, node: usize, message: &Message) {
-        let Message::Group(message) = message else { return };
+    pub(crate) fn check_claim(&self, node: usize, effect: &Effect) {
+        let Effect::Send { message: Message::Group(message), .. } = effect else { return };
         if self.bays().is_empty() || !matches!(message.body, Body::HeartbeatReply { state: FollowerState::Sound, .. }) {
             return;
         }

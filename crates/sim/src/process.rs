@@ -140,12 +140,16 @@ impl Cluster {
         let span = tracing::error_span!("n", node = life.node).entered();
         // Each message may look up a row. A link here can hold ten minutes of them, where a host gives up within seconds.
         let messages = self.process(life).map_or(0, |process| process.unread.len() as u64);
+        // The end of a sync sends replies that were made before it.
+        let is_sync = |event: &Event| matches!(event, Event::Disk { .. });
+        let are_fresh = self.process(life).is_some_and(|process| !process.inbox.iter().any(is_sync));
         let (rows_before, effects) = (rows_visited(), self.turn(life));
         // An inquiry about a replica that is gone looks up a second.
         let is_gone =
             |it: &&Effect| matches!(it, Effect::Send { message: Message::Group(it), .. } if it.body == Body::Gone);
         let gone = effects.iter().flatten().filter(is_gone).count() as u64;
         self.check_turn(life.node, (rows_visited() - rows_before).saturating_sub(messages + gone));
+        effects.iter().flatten().filter(|_| are_fresh).for_each(|effect| self.check_claim(life.node, effect));
         drop(span);
         match effects {
             Ok(effects) => effects.into_iter().for_each(|effect| self.carry_out(life, effect)),
@@ -238,7 +242,6 @@ impl Cluster {
                 let address = process.addresses.get(&to).copied();
                 let (known, to) = (address.is_some(), address.unwrap_or_else(|| self.number(to)));
                 assert_ne!(to, life.node, "contract: a node sent itself {message:?}");
-                self.check_claim(life.node, &message);
                 self.send(life, self.reached_as(life.node, to), message, known);
             }
             Effect::Disk { id, job: Job::OnDrive(mount, job) } => self.begin_on_drive(life, id, mount, job),

@@ -30,6 +30,12 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "answer: later page",
         "answer: batch applied",
         "copy: a round installed",
+        "drive: append",
+        "drive: read for a client",
+        "drive: remove a file",
+        "drive: a job fails",
+        "drive: away with values",
+        "drive: zero",
     ] {
         assert!(summary.coverage.runs(event) >= 15, "too few runs had {event:?}:\n{}", summary.coverage);
     }
@@ -38,6 +44,15 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "large: all collected",
         "operator: a purge begun",
         "crowding: purged",
+        "drive: a crash in a write",
+        "drive: a deleted value purged",
+        "drive: another folder's erased",
+        "drive: lost with values",
+        "fault: a drive hangs",
+        "fault: a drive is unmounted",
+        "fault: a drive comes back old",
+        "fault: drives exchange paths",
+        "fault: old flash beside its drives",
         "access: a key in use was revoked",
         "s3: a race was lost",
         "s3: a put saved its bucket",

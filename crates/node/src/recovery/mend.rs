@@ -9,7 +9,7 @@ use crate::{
     replicas::Replicas,
     task::{Served, Shared},
 };
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use oncekv_storage::Located;
 use oncekv_types::{Key, Span, Value};
 use std::{sync::Arc, time::Duration};
@@ -30,6 +30,26 @@ struct Round {
 
 impl ValueRepair {
     pub async fn repair_forever(self: Arc<Self>) -> Served<()> {
+        try_join(self.make_rounds(), self.repair_urgent_keys()).await.map(drop)
+    }
+
+    /// A round may take hours after the loss of a drive, and a follower takes no delta whose base it lacks.
+    async fn repair_urgent_keys(&self) -> Served<()> {
+        loop {
+            self.cx.tick().await;
+            let keys = self.cx.with(|replicas, _| replicas.take_urgent_repairs());
+            for key in keys.into_iter().filter(|_| self.cx.env(|env| env.store.has_drives())) {
+                let record = self.cx.env(|env| env.store.view().item(&key))?;
+                let wanted = Vec::from_iter(record.iter().flat_map(|record| record.locate_missing(&key)));
+                if !wanted.is_empty() {
+                    self.repair_chunk(wanted, &Shared::default()).await?;
+                    self.cx.env(|env| env.store.secure_repairs());
+                }
+            }
+        }
+    }
+
+    async fn make_rounds(&self) -> Served<()> {
         loop {
             self.cx.sleep(BETWEEN_ROUNDS).await;
             let round = Shared::<Round>::default();

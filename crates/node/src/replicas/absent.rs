@@ -11,7 +11,7 @@
 use oncekv_replication::{Bases, Footprint};
 use oncekv_storage::{Result, Store};
 use oncekv_types::{Key, LogIndex, Move, RangeId, Version};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Absent {
@@ -21,6 +21,8 @@ pub struct Absent {
     moved: BTreeMap<Version, Box<Move>>,
     /// The bases that wait for repair, and for which a delta has been refused.
     wanted: BTreeMap<Version, Prospect>,
+    /// The keys of those, since they were last taken.
+    pub urgent: BTreeSet<Key>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,7 +75,9 @@ impl Absent {
             let prospects =
                 Vec::from_iter(needed.map(|blob| *self.wanted.entry(blob.version).or_insert(Prospect::Fetching)));
             if !prospects.is_empty() {
-                return Ok(prospects.contains(&Prospect::Fetching));
+                let is_awaited = prospects.contains(&Prospect::Fetching);
+                self.urgent.extend(is_awaited.then(|| key.clone()));
+                return Ok(is_awaited);
             }
         }
         Ok(match bases {

@@ -271,6 +271,11 @@ impl Replicas {
         }
     }
 
+    /// The keys whose missing blobs have held up a replica's log, since the last call.
+    pub fn take_urgent_repairs(&mut self) -> BTreeSet<Key> {
+        std::mem::take(&mut self.absent.urgent)
+    }
+
     /// More of the log is durable.
     pub fn on_synced(&mut self) {
         self.dirty.append(&mut self.syncing);

@@ -1,10 +1,10 @@
 //! Hard disks beside the flash, which hang, go away, are lost and return.
 
 use crate::{fill, members, tell, version};
-use oncekv_service::{Health, Response};
+use oncekv_service::{Health, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, Trouble, ms, secs};
-use oncekv_types::{DriveState, Error, NodeId};
-use oncekv_wire::{Message, Op};
+use oncekv_types::{DriveState, Error, Form, NodeId};
+use oncekv_wire::{Body, Message, Op};
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
 const KEYS: usize = 24;
@@ -135,6 +135,34 @@ fn a_lost_drive_is_repaired_in_many_ranges_at_once_and_from_both_peers() {
         let took = cluster.now - began;
         assert!(ranges > 12 && took < ms(300) * ranges as u32, "{ranges} ranges took {took:?}");
         assert_eq!(asked.borrow().len(), 2);
+        cluster.shape.drives.job_time = ms(1)..ms(4);
+    });
+}
+
+#[test]
+fn a_follower_repairs_the_base_of_a_delta_before_the_rest_of_a_lost_drive() {
+    let mut shape = cold(3, secs(600));
+    shape.settings.step_keys = 1;
+    tell(shape, |cluster| {
+        let [leader, lacking, other] = members(cluster, "z/draft");
+        for new_bytes in [Some(60_000), None, None] {
+            let write = cluster.save_draft("z/draft", new_bytes);
+            version(cluster.call(leader, Request::Write(write)));
+            cluster.sleep(secs(1));
+        }
+        put_cold_values(cluster, 200);
+        cluster.shape.drives.job_time = ms(200)..ms(400);
+        let blank = cluster.blank_drive();
+        cluster.lose_drive(lacking, 0, blank);
+        cluster.sleep(secs(4));
+        cluster.script.censor = Some(Box::new(move |_, to, message| {
+            to == other && matches!(message, Message::Group(it) if matches!(it.body, Body::Append { .. }))
+        }));
+        let write = cluster.save_draft("z/draft", None);
+        version(cluster.call(leader, Request::Write(write)));
+        let Ok(Response::Found { item, .. }) = cluster.get(leader, "z/draft") else { panic!("it is absent") };
+        assert!(matches!(item.form, Form::Delta { .. }), "{item:?}");
+        assert!(cluster.metrics(lacking).disk.missing_values > 100);
         cluster.shape.drives.job_time = ms(1)..ms(4);
     });
 }
