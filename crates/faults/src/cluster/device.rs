@@ -1,4 +1,4 @@
-//! A drive in memory, with a write cache that a power cut loses. It appears as one file, through FUSE.
+//! A device in memory, with a write cache that a power cut loses. It appears as one file, through FUSE.
 //!
 //! A loop device passes each flush on to its file as an `fsync`. Whatever was written after the last one may be lost,
 //! direct writes included, and each sector has a fate of its own.
@@ -81,7 +81,7 @@ impl Device {
         File::create(path)?;
         let shared = Arc::new(Shared { media: Mutex::new(Media::new(size_bytes)), resumed: Condvar::new() });
         let session = fuser::spawn_mount(OneFile(shared.clone()), path, &Config::default());
-        Ok(Self { shared, _session: session.context("mounting a drive through FUSE")? })
+        Ok(Self { shared, _session: session.context("mounting a device through FUSE")? })
     }
 
     /// While it is stalled, the next flush does not end, and everything else waits behind that.
@@ -111,12 +111,12 @@ impl Device {
     }
 }
 
-/// A file system whose root is the drive.
+/// A file system whose root is the device.
 struct OneFile(Arc<Shared>);
 
 impl Filesystem for OneFile {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        // If this process is killed while one of its threads waits for the drive, the kernel then frees that thread.
+        // If this process is killed while one of its threads waits for the device, the kernel then frees that thread.
         let _ = config.set_request_timeout(Duration::from_secs(120));
         Ok(())
     }
@@ -143,7 +143,7 @@ impl Filesystem for OneFile {
         reply.attr(&Duration::from_secs(3600), &attributes);
     }
 
-    /// `mkfs.xfs` truncates its file, which a drive ignores.
+    /// `mkfs.xfs` truncates its file, which a device ignores.
     fn setattr(&self, request: &Request, ino: INodeNo, _: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
         self.getattr(request, ino, None, reply);
     }

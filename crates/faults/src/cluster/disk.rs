@@ -28,7 +28,7 @@ pub struct Disk {
 
 impl Disk {
     pub fn make(folder: &Path, file_system: FileSystem) -> Result<Self> {
-        let image = folder.with_extension("drive");
+        let image = folder.with_extension("device");
         let device = Device::appear_at(&image, SIZE_BYTES).context("disks need root")?;
         let (program, options): (_, &[_]) = match file_system {
             FileSystem::Ext4 => ("mkfs.ext4", &["-F", "-m0", "-Enodiscard,lazy_itable_init=0"]),
@@ -61,7 +61,7 @@ impl Disk {
         })
     }
 
-    /// After the drive has lost power: forgets all that the kernel had cached, and has the file system recover.
+    /// After the device has lost power: forgets all that the kernel had cached, and has the file system recover.
     pub fn reboot(&self) -> Result<()> {
         self.unmount()?;
         self.device.power_on();

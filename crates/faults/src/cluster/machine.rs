@@ -1,4 +1,4 @@
-//! What can be done to a node's power, drive and clock.
+//! What can be done to a node's power, device and clock.
 
 use super::{Cluster, clock, disk::Disk, name};
 use anyhow::{Context, Result, ensure};
@@ -19,7 +19,7 @@ impl Cluster {
         self.disk(node).map_or(Ok(()), |disk| Ok(rustix::fs::syncfs(File::open(&disk.folder)?)?))
     }
 
-    /// Says what the drive lost.
+    /// Says what the device lost.
     pub fn fail_disk(&mut self, node: usize, rng: &mut SmallRng) -> Result<String> {
         self.note_witnesses(node);
         self.nodes[node].may_exit = Some(1);
@@ -39,10 +39,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// The nodes lose their processes, page caches, witnesses and drives' caches. Says what the drives lost.
+    /// The nodes lose their processes, page caches, witnesses and devices' caches. Says what the devices lost.
     pub fn cut_power(&mut self, nodes: &[usize], rng: &mut SmallRng) -> Result<String> {
         self.check_running()?;
-        // No flush ends once the drives are stalled, and no process lives to see them fail.
+        // No flush ends once the devices are stalled, and no process lives to see them fail.
         nodes.iter().try_for_each(|&node| self.set_stalled(node, true))?;
         nodes.iter().try_for_each(|&node| self.signal(node, Signal::KILL))?;
         let told = nodes.iter().map(|&node| self.fail_disk(node, rng)).collect::<Result<Vec<_>>>()?;

@@ -35,6 +35,11 @@ impl Trial {
         ((FLASH_MIB as usize) << 20) / COLD_BYTES * self.cluster.all().len() / REPLICAS
     }
 
+    /// Of the values that the trial began with.
+    pub(crate) fn cold_bytes(&self) -> u64 {
+        if self.cluster.bench().drives { (self.cold_count() * COLD_BYTES) as u64 } else { 0 }
+    }
+
     /// Puts as much as all the flash could hold.
     pub(crate) fn put_cold_values(&mut self) -> Result<()> {
         self.client.must_write_all(&puts(COLD, self.cold_count(), COLD_BYTES))?;

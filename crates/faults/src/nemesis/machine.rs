@@ -1,4 +1,4 @@
-//! The faults of a node's machine: its power, its drive and its clock.
+//! The faults of a node's machine: its power, its device and its clock.
 
 use crate::{cluster::name, eventually, trial::Trial};
 use anyhow::{Context, Result};
@@ -31,7 +31,7 @@ impl Trial {
         self.revive(&nodes)
     }
 
-    /// An idle drive has nothing to lose. A partition may keep it so.
+    /// An idle device has nothing to lose. A partition may keep it so.
     fn await_writes(&self) {
         let stored_bytes = || self.client.record.tally().stored_bytes;
         let goal_bytes = stored_bytes() + 2_000_000;

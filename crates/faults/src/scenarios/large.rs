@@ -73,7 +73,7 @@ pub fn large_values(bench: &Bench, fault_time: Duration) -> Result<()> {
         let cold_bytes = client.must_get("faults/http/cold")?.map_or(0, |found| found.bytes.len() as u64);
         eventually(COLLECTED_WITHIN, || {
             thread::sleep(Duration::from_secs(1));
-            let live_bytes = eventually(DEADLINE, || client.healthy())?.live_bytes;
+            let live_bytes = eventually(DEADLINE, || client.healthy())?.live_bytes.abs_diff(trial.cold_bytes());
             ensure!(live_bytes < cold_bytes + 100_000, "{live_bytes} bytes are live, for a value of {cold_bytes}");
             Ok(())
         })?;
