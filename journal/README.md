@@ -124,6 +124,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [`AES256`](encryption.md) | A requirement of encrypted devices spreads as a format does |
 | [Forms, tags and public reads](forms-tags-policies.md) | A form becomes a put, a change of tags is a put under the same id, and a policy says one thing |
 | [Tokens](tokens.md) | A token's secret is an HMAC of its claims, so both APIs take it and nothing is stored |
+| [Usage and `top`](usage-and-top.md) | Usage is a scan, the busiest keys ride on reports, and placement judges a zone as one |
 | [S3](s3-on-s3s.md) | How much to leave to the `s3s` crate |
 | [Access keys](access-keys.md) | One table, copied to every node under a lease |
 | [Verdicts](verdicts.md) | A node asks the members what became of a write whose leader died or stalled |

@@ -7,12 +7,14 @@ pub mod mirror;
 mod rules;
 mod span;
 mod time;
+mod usage;
 
 pub use batch::{BatchApplied, BatchLine};
 pub use escape::{BadEscape, decode_pairs, decode_text, encode, encode_pairs, unescape};
 pub use rules::{BadPeriod, History, Period, Rule, RuleList};
 pub use span::Span;
 pub use time::{LONGEST_TIME, parse_time};
+pub use usage::{Usage, UsageLine};
 
 pub use oncekv_types::{PART_SIZES, is_derived};
 

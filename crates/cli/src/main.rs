@@ -50,6 +50,8 @@ enum Command {
     Mv(data::rename::Options),
     /// List the keys that begin with a prefix
     Ls(data::list::Options),
+    /// Add up the keys and bytes in each folder under a prefix
+    Du(data::usage::Options),
     /// List the keys that begin with a prefix, and then each change to them
     Watch(data::watch::Options),
     /// List the versions that a rule has kept of a key, or bring one back
@@ -66,6 +68,8 @@ enum Command {
     Mirror(backup::mirror::Options),
     /// Say how the cluster is, and what to do next
     Status(admin::status::Options),
+    /// Name the folders and keys that get the most requests
+    Top(admin::top::Options),
     /// Have every replica read its values, and compare them
     Verify(admin::verify::Options),
     /// Erase every deleted or overwritten value from the files of all nodes
@@ -106,6 +110,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Rm(options) => options.run(&client.connect()?).await,
         Command::Mv(options) => options.run(&client.connect()?).await,
         Command::Ls(options) => options.run(&client.connect()?).await,
+        Command::Du(options) => options.run(&client.connect()?).await,
         Command::Versions(options) => options.run(&client.connect()?).await,
         Command::Watch(options) => options.run(&client.connect()?).await,
         Command::Cp(options) if options.recursive => options.run(&client.connect_as_bulk()?).await,
@@ -115,6 +120,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::CheckBackup(options) => options.run(client.json, client.ca).await,
         Command::Mirror(options) => options.run(&client.connect()?).await,
         Command::Status(options) => options.run(&client.connect()?).await,
+        Command::Top(options) => options.run(&client.connect()?).await,
         Command::Verify(options) => options.run(&client.connect_as_bulk()?).await,
         Command::Purge(options) => admin::purge::run(options, &client.connect_as_bulk()?).await,
         Command::Node(command) => command.run(&client.connect()?).await,

@@ -121,17 +121,7 @@ impl IntoFuture for Scan {
                 body.keep_moving();
             }
             let values = self.query.contains_key("values");
-            Ok(Scanner {
-                body,
-                chunk: Bytes::new(),
-                values,
-                streams: self.streams,
-                unread_bytes: None,
-                count: 0,
-                done: false,
-                cursor: None,
-                point: None,
-            })
+            Ok(Scanner { values, streams: self.streams, ..Scanner::new(body) })
         })
     }
 }
@@ -162,6 +152,11 @@ pub struct Scanner {
 }
 
 impl Scanner {
+    pub(crate) fn new(body: Ahead) -> Self {
+        let (chunk, values, streams, unread_bytes, count, done, cursor, point) = Default::default();
+        Self { body, chunk, values, streams, unread_bytes, count, done, cursor, point }
+    }
+
     /// The next entry. After an error, or if this future is dropped unfinished, begin a new scan.
     pub async fn next(&mut self) -> Result<Option<Entry>, Error> {
         self.next_line()
@@ -233,7 +228,7 @@ impl Scanner {
         Ok(())
     }
 
-    async fn line(&mut self) -> Result<Vec<u8>, Error> {
+    pub(crate) async fn line(&mut self) -> Result<Vec<u8>, Error> {
         let mut line = Vec::new();
         while line.last() != Some(&b'\n') {
             self.fill().await?;

@@ -7,7 +7,7 @@
 //!
 //! A node that has no file handle left is not away, but leaves connections in the kernel all the same. It closes those unread.
 
-use crate::{Gate, Urgency};
+use crate::{Gate, Urgency, samples::Samples};
 use oncekv_service::{Answer, Request, Service};
 use oncekv_types::{Arrival, Error, Moment, timeouts::LONGEST_PAUSE};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -35,6 +35,7 @@ struct Dated {
     back_at: watch::Sender<Moment>,
     /// When this runtime last showed that it runs.
     ran_at: Mutex<Moment>,
+    samples: Arc<Samples>,
 }
 
 impl Dated {
@@ -66,6 +67,7 @@ impl Service for Dated {
         if opened_after.is_none() && urgency.is_none() {
             return self.node.call(request);
         }
+        self.samples.note(&request);
         let mut arrival =
             Arrival { sent_after: opened_after.unwrap_or_else(|| *self.back_at.borrow()), ..Arrival::default() };
         if request.may_change() {
@@ -88,7 +90,12 @@ impl Service for Dated {
 impl Gate {
     /// The node as front ends must call it. `back_at` gives the end of its last absence.
     pub fn date_calls(&self, node: Arc<dyn Service>, mut back_at: watch::Receiver<Moment>) -> Arc<dyn Service> {
-        let dated = Arc::new(Dated { ran_at: node.now().into(), node, back_at: self.back_at.clone() });
+        let dated = Arc::new(Dated {
+            ran_at: node.now().into(),
+            node,
+            back_at: self.back_at.clone(),
+            samples: self.samples.clone(),
+        });
         let watcher = dated.clone();
         tokio::spawn(async move {
             loop {

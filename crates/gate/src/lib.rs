@@ -20,6 +20,7 @@ mod pages;
 mod pass_writes;
 mod rare;
 mod read_ahead;
+mod samples;
 mod seats;
 mod sending;
 mod shares;
@@ -112,6 +113,7 @@ pub struct Gate {
     pub shares: Arc<Shares>,
     spool: Arc<Spool>,
     sending: Sending,
+    samples: Arc<samples::Samples>,
     seats: Seats,
     /// Places for connections that keep their buffers between requests.
     warm: Semaphore,
@@ -141,6 +143,7 @@ impl Gate {
             budget: Budget::new(limits.memory_bytes, draining.clone()),
             spool: Spool::new(spool_folder),
             sending: Sending::default(),
+            samples: Arc::default(),
             seats: Seats::new(limits.connections.min(most_seats)),
             warm: Semaphore::new(connection::WARM_CONNECTIONS),
             tls_buffers: Semaphore::new(read_ahead::BUFFERS),

@@ -37,7 +37,7 @@ use boot::Site;
 use driver::Door;
 use folder::Folder;
 use oncekv_node::Event;
-use oncekv_service::{FrontEndMetrics, RecentRequests, Service};
+use oncekv_service::{FrontEndMetrics, RecentRequests, Service, Top};
 use oncekv_system::{errors, files, pool, seal, threads, twin};
 use oncekv_types::Moment;
 use std::{
@@ -139,16 +139,16 @@ impl Host {
     }
 
     /// For the cluster's status, with how long the node's certificate has left. Call it every second or more often.
-    pub fn report_requests(&self, requests: RecentRequests) {
+    pub fn report_requests(&self, requests: RecentRequests, top: Option<Top>) {
         let certificate_seconds_left = self.certificates.as_ref().map(|certificates| certificates.seconds_left());
         let leaving = self.is_leaving.load(Ordering::Relaxed).then_some(true);
-        self.door.post(Event::FrontEnds(FrontEndMetrics { requests, certificate_seconds_left, leaving }));
+        self.door.post(Event::FrontEnds(FrontEndMetrics { requests, certificate_seconds_left, leaving, top }));
     }
 
     /// The node goes on serving, but the cluster's status no longer counts on it when another is to stop.
     pub fn give_notice(&self) {
         self.is_leaving.store(true, Ordering::Relaxed);
-        self.report_requests(RecentRequests::default());
+        self.report_requests(RecentRequests::default(), None);
     }
 
     /// Waits until the node can't go on, and says why. The process should then exit, for good if that is [`StaysOut`].

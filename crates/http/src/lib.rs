@@ -33,6 +33,7 @@ mod rules;
 mod scan;
 mod tokens;
 mod traffic;
+mod usage;
 mod versions;
 
 pub use audit::{Audit, AuditLevel};
@@ -278,6 +279,8 @@ impl Api {
             DeleteMany => self.delete_many(&call, upload).await,
             DeletePrefix => self.delete_prefix(call, upload).await,
             Scan => self.scan(call).await,
+            Usage => self.usage(call).await,
+            Top => Ok(body::json(&self.status().await?.top())),
             Routes => self.routes(call).await,
             Status => self.status_for(call).await,
             NodeMetrics => Ok(self.node_metrics_page().await),

@@ -105,6 +105,8 @@ impl<'a> Row<'a> {
             slow: node.pace.slowness().filter(|_| up),
             flapping: node.is_flapping.then_some(true),
             safe_to_stop: true,
+            host_safe_to_stop: Some(true),
+            zone_safe_to_stop: Some(true),
             used_bytes: node.metrics.disk.used_bytes,
             metrics,
             ..NodeStatus::default()
@@ -194,16 +196,26 @@ impl<'a> Census<'a> {
         };
         let staying = Vec::from_iter(descriptor.nodes().filter(|&node| is_confirmed(node) && !is_unfit(node)));
         let are_apart = |a, b| row(a).zip(row(b)).is_some_and(|(a, b)| a.node.is_apart_from(b.node));
-        let leads_without = |leader, gone| {
-            descriptor.has_quorum(|node| node != gone && staying.contains(&node) && !are_apart(leader, node))
-        };
         let copies = || staying.iter().filter(|&&node| !descriptor.is_stand_in(node));
-        let spare = |&gone: &NodeId| copies().any(|&leader| leader != gone && leads_without(leader, gone));
-        let spare = Vec::from_iter(descriptor.nodes().filter(spare));
-        for replica in &replicas {
+        let does_without = |is_gone: &dyn Fn(NodeId) -> bool| {
+            let follows = |leader, node| !is_gone(node) && staying.contains(&node) && !are_apart(leader, node);
+            copies().any(|&leader| !is_gone(leader) && descriptor.has_quorum(|node| follows(leader, node)))
+        };
+        // Whether it can go alone, with its host, and with its zone.
+        let spare = Vec::from_iter(replicas.iter().map(|replica| {
+            let own = &self.rows[replica.row].status;
+            let alone = serves && (led || !replica.confirmed) && does_without(&|node| node == replica.node);
+            let with = |is_alike: &dyn Fn(&NodeStatus) -> bool| {
+                alone && does_without(&|node| row(node).is_some_and(|other| is_alike(&other.status)))
+            };
+            [alone, with(&|other| other.host == own.host), with(&|other| other.zone == own.zone)]
+        }));
+        for (replica, [alone, with_host, with_zone]) in replicas.iter().zip(spare) {
             let Row { status, in_flux: node_in_flux, .. } = &mut self.rows[replica.row];
             *node_in_flux |= in_flux;
-            status.safe_to_stop &= serves && spare.contains(&replica.node) && (led || !replica.confirmed);
+            status.safe_to_stop &= alone;
+            status.host_safe_to_stop = status.host_safe_to_stop.map(|so_far| so_far && with_host);
+            status.zone_safe_to_stop = status.zone_safe_to_stop.map(|so_far| so_far && with_zone);
             let is_learner = descriptor.member(replica.node).is_some_and(|it| matches!(it.role, Role::Learner { .. }));
             if is_learner && !status.up {
                 *status.copies_cut_short.get_or_insert(0) += 1;
@@ -244,7 +256,10 @@ impl<'a> Census<'a> {
     fn count_gap(&mut self, start: &Key, end: &Key, splitting: impl Fn(&Span) -> bool) {
         if start != end {
             self.status.ranges += 1;
-            self.rows.iter_mut().for_each(|row| row.status.safe_to_stop = false);
+            for Row { status, .. } in &mut self.rows {
+                (status.safe_to_stop, status.host_safe_to_stop, status.zone_safe_to_stop) =
+                    (false, Some(false), Some(false));
+            }
             let gap = Span { start: start.clone(), end: end.clone() };
             let down = self.rows.iter().filter(|row| !row.status.up);
             let down: Vec<_> = down.map(|row| row.status.name.clone()).collect();

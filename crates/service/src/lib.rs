@@ -11,6 +11,7 @@ mod report;
 mod request;
 mod slowness;
 mod status;
+mod top;
 mod upgrade;
 
 pub use drain::*;
@@ -21,4 +22,5 @@ pub use report::*;
 pub use request::*;
 pub use slowness::*;
 pub use status::*;
+pub use top::*;
 pub use upgrade::*;

@@ -22,6 +22,10 @@ pub struct FrontEndMetrics {
     #[n(2)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leaving: Option<bool>,
+    /// It names keys, so the status as JSON leaves it out.
+    #[n(3)]
+    #[serde(skip)]
+    pub top: Option<crate::Top>,
 }
 
 impl FrontEndMetrics {

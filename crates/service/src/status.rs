@@ -145,6 +145,14 @@ pub struct NodeStatus {
     #[n(21)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub flapping: Option<bool>,
+    /// As `safe_to_stop`, if the other nodes of its host stop too. Absent from release 0.6.0.
+    #[n(16)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host_safe_to_stop: Option<bool>,
+    /// The same for its zone.
+    #[n(17)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone_safe_to_stop: Option<bool>,
     /// As last reported. The front end adds them, from the metrics.
     #[cbor(skip)]
     pub drives: Vec<oncekv_types::DriveMetrics>,

@@ -1,4 +1,4 @@
-//! `node`: takes a node out of service, for a while or for good.
+//! `node`: takes a node, a host or a zone out of service, for a while or for good.
 
 use crate::{
     connect::Cluster,
@@ -16,9 +16,10 @@ const NEWS_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Move every replica off a node. Shows what will move, then waits until it has
+    /// Move every replica off a node, a host or a zone. Shows what will move, then waits until it has
     Drain {
-        name: String,
+        #[command(flatten)]
+        nodes: Nodes,
         /// Only show what would move
         #[arg(long)]
         dry_run: bool,
@@ -27,33 +28,84 @@ pub enum Command {
         no_wait: bool,
     },
     /// Let a drained node take replicas again
-    Undrain { name: String },
+    Undrain(Nodes),
     /// Drop a node that is drained and stopped from the list of nodes
     Forget { name: String },
     /// After a power cut, have ranges go on without nodes that don't come back. Says what you vouch for first
     Vouch(super::vouch::Options),
-    /// Succeed if every range would go on serving without this node
+    /// Succeed if every range would go on serving without this node, host or zone
     CanStop {
-        name: String,
+        #[command(flatten)]
+        nodes: Nodes,
         /// Wait this long for that to be so
         #[arg(long, default_value = "0s", value_name = "TIME")]
         wait: humantime::Duration,
     },
 }
 
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Nodes {
+    name: Option<String>,
+    /// All the nodes of this host
+    #[arg(long)]
+    host: Option<String>,
+    /// All the nodes of this zone
+    #[arg(long)]
+    zone: Option<String>,
+}
+
+impl Nodes {
+    /// What they are chosen by, and its name.
+    fn choice(&self) -> (&'static str, &str) {
+        let choices = [("node", &self.name), ("host", &self.host), ("zone", &self.zone)];
+        choices.into_iter().find_map(|(kind, name)| Some((kind, name.as_deref()?))).expect("clap requires one")
+    }
+
+    fn find<'a>(&self, status: &'a ClusterStatus) -> Result<Vec<&'a NodeStatus>> {
+        if let Some(name) = &self.name {
+            return Ok(vec![find(status, name)?]);
+        }
+        let (kind, name) = self.choice();
+        let is_meant = |node: &&NodeStatus| name == if self.host.is_some() { &node.host } else { &node.zone };
+        let found = Vec::from_iter(status.nodes.iter().filter(is_meant));
+        ensure!(!found.is_empty() && !name.is_empty(), "no node is in {kind} {name:?}");
+        Ok(found)
+    }
+
+    fn can_stop(&self, node: &NodeStatus) -> Result<bool> {
+        let with_others = match self {
+            Self { host: Some(_), .. } => node.host_safe_to_stop,
+            Self { zone: Some(_), .. } => node.zone_safe_to_stop,
+            _ => Some(true),
+        };
+        Ok(node.safe_to_stop
+            && with_others.context("release 0.6.0 runs placement, and judges only one node at a time")?)
+    }
+}
+
 impl Command {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         match self {
-            Self::Drain { name, dry_run, no_wait } => {
-                preview(cluster, &name, dry_run).await?;
-                if !dry_run {
-                    cluster.call(Method::PUT, &path("drains", &name)).await?;
+            Self::Drain { nodes, dry_run, no_wait } => {
+                let names = preview(cluster, &nodes, dry_run).await?;
+                for name in names.iter().filter(|_| !dry_run) {
+                    cluster.call(Method::PUT, &path("drains", name)).await?;
                 }
-                if dry_run || no_wait { Ok(()) } else { follow_drain(cluster, &name).await }
+                for name in names.iter().filter(|_| !dry_run && !no_wait) {
+                    follow_drain(cluster, name).await?;
+                }
+                Ok(())
             }
-            Self::Undrain { name } => {
-                cluster.call(Method::DELETE, &path("drains", &name)).await?;
-                cluster.report(json!({ "node": name, "draining": false }), format_args!("{name} takes replicas again"))
+            Self::Undrain(nodes) => {
+                for NodeStatus { name, .. } in nodes.find(&cluster.status().await?)? {
+                    cluster.call(Method::DELETE, &path("drains", name)).await?;
+                    cluster.report(
+                        json!({ "node": name, "draining": false }),
+                        format_args!("{name} takes replicas again"),
+                    )?;
+                }
+                Ok(())
             }
             Self::Forget { name } => {
                 cluster.call(Method::DELETE, &path("nodes", &name)).await?;
@@ -63,7 +115,7 @@ impl Command {
                 )
             }
             Self::Vouch(options) => options.run(cluster).await,
-            Self::CanStop { name, wait } => can_stop(cluster, &name, *wait).await,
+            Self::CanStop { nodes, wait } => can_stop(cluster, &nodes, *wait).await,
         }
     }
 }
@@ -76,18 +128,22 @@ fn find<'a>(status: &'a ClusterStatus, name: &str) -> Result<&'a NodeStatus> {
     status.nodes.iter().find(|node| node.name == name).with_context(|| format!("no node is called {name:?}"))
 }
 
-/// Fails for a drain that the server would refuse.
-async fn preview(cluster: &Cluster, name: &str, dry_run: bool) -> Result<()> {
+/// Gives their names. Fails for a drain that the server would refuse, before any has begun.
+async fn preview(cluster: &Cluster, nodes: &Nodes, dry_run: bool) -> Result<Vec<String>> {
     let status = cluster.status().await?;
     ensure!(status.complete, "placement can't be reached, so nothing can move; see `oncekv status`");
-    let node = find(&status, name)?;
-    let DrainTargets { nodes, free_bytes } = status.drain_targets(node)?;
-    let (replicas, stored, free) = (counted(node.replicas, "replica"), bytes(node.stored_bytes), bytes(free_bytes));
-    let (verb, targets) = (if dry_run { "would" } else { "will" }, counted(nodes, "other node"));
-    cluster.report(
-        json!({ "node": name, "replicas": node.replicas, "live_bytes": node.live_bytes, "stored_bytes": node.stored_bytes, "free_bytes": free_bytes }),
-        format_args!("{replicas} ({stored}) {verb} move from {name} to {targets}, which have {free} free"),
-    )
+    let (leavers, mut later) = (nodes.find(&status)?, status.clone());
+    later.nodes.iter_mut().for_each(|node| node.draining |= leavers.iter().any(|leaver| leaver.name == node.name));
+    let targets = leavers.iter().map(|node| later.drain_targets(node)).collect::<Result<Vec<_>, _>>()?;
+    for (node, DrainTargets { nodes, free_bytes }) in leavers.iter().zip(targets) {
+        let (replicas, stored, free) = (counted(node.replicas, "replica"), bytes(node.stored_bytes), bytes(free_bytes));
+        let (name, verb, targets) = (&node.name, if dry_run { "would" } else { "will" }, counted(nodes, "other node"));
+        cluster.report(
+            json!({ "node": name, "replicas": node.replicas, "live_bytes": node.live_bytes, "stored_bytes": node.stored_bytes, "free_bytes": free_bytes }),
+            format_args!("{replicas} ({stored}) {verb} move from {name} to {targets}, which have {free} free"),
+        )?;
+    }
+    Ok(leavers.into_iter().map(|node| node.name.clone()).collect())
 }
 
 async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
@@ -130,17 +186,21 @@ async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
     cluster.report(json!({ "node": name, "drained": true }), text)
 }
 
-async fn can_stop(cluster: &Cluster, name: &str, wait: Duration) -> Result<()> {
-    let began = Instant::now();
+async fn can_stop(cluster: &Cluster, nodes: &Nodes, wait: Duration) -> Result<()> {
+    let (began, (kind, chosen)) = (Instant::now(), nodes.choice());
+    let name = nodes.name.clone().unwrap_or(format!("{kind} {chosen}"));
     loop {
         let status = cluster.status().await?;
-        let safe = find(&status, name)?.safe_to_stop && status.complete;
+        let mut safe = status.complete;
+        for node in nodes.find(&status)? {
+            safe = safe && nodes.can_stop(node)?;
+        }
         if safe || began.elapsed() >= wait {
             let text = match safe {
                 true => format!("YES: every range keeps a caught-up majority without {name}"),
                 false => format!("NO: without {name}, some range might stop serving"),
             };
-            cluster.report(json!({ "node": name, "safe_to_stop": safe }), text)?;
+            cluster.report(json!({ kind: chosen, "safe_to_stop": safe }), text)?;
             return if safe { Ok(()) } else { bail!("see `oncekv status` for what is missing") };
         }
         tokio::time::sleep(POLL).await;

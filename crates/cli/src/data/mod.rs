@@ -8,6 +8,7 @@ pub mod rename;
 mod rights;
 pub mod single;
 mod target;
+pub mod usage;
 pub mod versions;
 pub mod watch;
 

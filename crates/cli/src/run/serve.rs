@@ -83,7 +83,7 @@ impl Options {
         };
         tokio::select! {
             () = reload => unreachable!("signals never end"),
-            never = api.watch_traffic(|requests| host.report_requests(requests)) => match never {},
+            never = api.watch_traffic(|requests| host.report_requests(requests, gate.top())) => match never {},
             never = api.keep_uses() => match never {},
             error = host.failed() => return Err(error),
             () = leave => {}

@@ -47,4 +47,5 @@ mod scans;
 mod standby;
 mod tar_archives;
 mod transfers;
+mod usage;
 mod versions;

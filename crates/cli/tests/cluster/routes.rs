@@ -52,7 +52,8 @@ fn least_role(method: &str, path: &str) -> &'static str {
         _ if ["/v1/mirror/read", "/v1/copy/read", "/v1/tokens"].contains(&path) => "read-only",
         (
             "GET" | "HEAD",
-            "kv" | "scan" | "routes" | "status" | "metrics" | "mirror" | "copy" | "registries" | "last-restore",
+            "kv" | "scan" | "usage" | "routes" | "status" | "metrics" | "mirror" | "copy" | "registries"
+            | "last-restore",
         ) => "read-only",
         (_, "kv" | "batch" | "delete" | "delete-prefix" | "registries" | "last-restore") => "read-write",
         (_, "mirror" | "copy") => "owner",

@@ -60,7 +60,7 @@ pub fn metrics() -> NodeMetrics {
         },
         release: release(),
         formats: FORMATS,
-        front_ends: FrontEndMetrics { requests, certificate_seconds_left: Some(-1), leaving: None },
+        front_ends: FrontEndMetrics { requests, certificate_seconds_left: Some(-1), leaving: None, top: None },
     }
 }
 
@@ -70,6 +70,8 @@ pub fn status() -> ClusterStatus {
         copies_cut_short: None,
         stand_ins: None,
         flapping: None,
+        host_safe_to_stop: None,
+        zone_safe_to_stop: None,
         drives: Vec::new(),
         stored_bytes: 77,
         slow: None,
@@ -272,4 +274,18 @@ fn a_recovered_range() {
     let mut golden = Golden::default();
     golden.record(oncekv_types::Descriptor { recovered_at: Some(oncekv_types::Stamp(7)), ..descriptor() });
     insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_busiest_keys_and_what_can_stop_together_keep_their_bytes() {
+    let load = oncekv_service::Load {
+        name: "k".into(),
+        reads_per_second: 1.0,
+        writes_per_second: 2.0,
+        written_bytes_per_second: 3.0,
+    };
+    let (mut golden, top) = (Golden::default(), Some(oncekv_service::Top { keys: vec![load], folders: Vec::new() }));
+    golden.record(FrontEndMetrics { top, ..Default::default() });
+    golden.record(NodeStatus { host_safe_to_stop: Some(true), zone_safe_to_stop: Some(false), ..Default::default() });
+    insta::assert_snapshot!(golden.to_string());
 }

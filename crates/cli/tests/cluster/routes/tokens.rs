@@ -21,7 +21,7 @@ impl Guarded {
 fn a_token_takes_only_the_routes_for_keys_and_values_even_from_an_admin() {
     let node = Guarded::start();
     let token = node.token(&node.admin, &[""], &["read", "write"]);
-    let taken = ["/v1/kv/", "/v1/batch", "/v1/delete", "/v1/delete-prefix", "/v1/scan", "/v1/routes"];
+    let taken = ["/v1/kv/", "/v1/batch", "/v1/delete", "/v1/delete-prefix", "/v1/scan", "/v1/usage", "/v1/routes"];
     for route in ROUTES {
         let line = format!("{} {}{}", route.method, route.path, if route.path.ends_with('/') { "x" } else { "" });
         assert_eq!(node.send(&token, &line, &[], "").status != 403, taken.contains(&route.path), "{line}");
@@ -48,6 +48,8 @@ fn a_token_stays_within_its_prefixes_and_actions() {
         ("GET /v1/scan?prefix=u/team/&delimiter=/", "", [200, 200, 403]),
         ("GET /v1/scan?start=u/ada/&end=u/team0", "", [403; 3]),
         ("GET /v1/scan?start=u/team/&end=u/team0&delimiter=/", "", [400, 400, 403]),
+        ("GET /v1/usage?prefix=u/team/", "", [200, 200, 403]),
+        ("GET /v1/usage?prefix=u/&delimiter=/", "", [403; 3]),
         ("POST /v1/delete-prefix?prefix=u/", "", [403; 3]),
         ("POST /v1/delete", r#"{"keys":["u/ada/a","u/bob/a"]}"#, [403; 3]),
         ("POST /v1/batch", "{\"copy\":\"u/bob/a\",\"to\":\"u/ada/b\"}\n", [403; 3]),
