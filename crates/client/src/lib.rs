@@ -77,7 +77,7 @@ pub use lookups::pause_lookups;
 pub use oncekv_api::{Attributes, History, Period, Record, Rule, Usage};
 pub use oncekv_service::ClusterStatus;
 pub use oncekv_types::{MAX_BATCH_OPERATIONS, MAX_KEY_BYTES, MAX_VALUE_BYTES};
-pub use read::{Download, Object};
+pub use read::{Download, Object, Read};
 pub use scan::{Entry, Scan, Scanner};
 pub use usage::Usages;
 pub use write::Write;

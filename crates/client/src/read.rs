@@ -1,7 +1,7 @@
 //! Gets.
 
 use crate::{
-    Attributes, Client, Error,
+    Attributes, Client, Entry, Error, Record,
     ahead::Ahead,
     transport::{Call, version},
 };
@@ -10,6 +10,7 @@ use http::{Method, Response, header};
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE};
 use oncekv_types::{HotValues, Key};
 use std::{
+    ops::{Bound, RangeBounds},
     sync::{Mutex, MutexGuard},
     time::{Instant, SystemTime},
 };
@@ -53,6 +54,71 @@ impl Download {
     /// After an error it gives only errors, so begin a new download.
     pub async fn next_bytes(&mut self) -> Result<Option<Bytes>, Error> {
         self.body.next_chunk().await.map_err(|why| Error::Unavailable(format!("the value broke off: {why}")))
+    }
+}
+
+/// The options of a get that asks for a part, a version or a condition. Set them, then call [`Read::get`] or [`Read::download`].
+#[must_use = "a read begins with `get` or `download`"]
+pub struct Read {
+    client: Client,
+    call: Result<Call, Error>,
+    /// What the key has if the answer is 304.
+    known_version: Option<String>,
+}
+
+impl Read {
+    fn with(mut self, name: header::HeaderName, text: String) -> Self {
+        self.call = self.call.and_then(|mut call| {
+            call.headers.insert(name, text.try_into().map_err(|_| Error::invalid("this is no version"))?);
+            Ok(call)
+        });
+        self
+    }
+
+    /// Only these bytes, or those of them that the value has. If it has none, the read is refused with `bad_range`.
+    pub fn range(self, bytes: impl RangeBounds<u64>) -> Self {
+        let first = match bytes.start_bound() {
+            Bound::Included(&first) => first,
+            Bound::Excluded(before) => before.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let last = match bytes.end_bound() {
+            Bound::Unbounded => return self.with(header::RANGE, format!("bytes={first}-")),
+            Bound::Included(&last) => Some(last),
+            Bound::Excluded(end) => end.checked_sub(1),
+        };
+        match last.filter(|last| first <= *last) {
+            Some(last) => self.with(header::RANGE, format!("bytes={first}-{last}")),
+            None => Self { call: Err(Error::invalid("a range may not be empty")), ..self },
+        }
+    }
+
+    /// It fails with [`Error::ConditionFailed`] unless the key has this version. So several ranges are of one value.
+    pub fn if_version(self, version: &str) -> Self {
+        self.with(header::IF_MATCH, format!("\"{version}\""))
+    }
+
+    /// It fails with [`Error::ConditionFailed`], and fetches no bytes, if the key still has this version.
+    pub fn unless_version(self, version: &str) -> Self {
+        Self { known_version: Some(version.into()), ..self.with(header::IF_NONE_MATCH, format!("\"{version}\"")) }
+    }
+
+    /// `None` if there is no such value.
+    pub async fn get(self) -> Result<Option<Object>, Error> {
+        let answer = found(self.client.0.fetch(&self.call?).await);
+        unless_known(answer, self.known_version)?.map(Object::of).transpose()
+    }
+
+    /// Its `size` is that of the range.
+    pub async fn download(self) -> Result<Option<Download>, Error> {
+        unless_known(self.client.begin_download(&self.call?).await, self.known_version)
+    }
+}
+
+fn unless_known<T>(answer: Result<T, Error>, known_version: Option<String>) -> Result<T, Error> {
+    match answer {
+        Err(Error::Refused { status: 304, .. }) => Err(Error::ConditionFailed { current: known_version }),
+        answer => answer,
     }
 }
 
@@ -100,6 +166,26 @@ impl Client {
     /// Like [`Client::get`], for a value that may be too large to hold in memory.
     pub async fn download(&self, key: &str) -> Result<Option<Download>, Error> {
         self.begin_download(&Call::for_key(Method::GET, key)?).await
+    }
+
+    /// A get with options, of the key's latest value or of one `version`.
+    pub fn read(&self, key: &str, version: Option<&str>) -> Read {
+        let call = match version {
+            Some(version) => crate::versions::call(Method::GET, key, version),
+            None => Call::for_key(Method::GET, key),
+        };
+        Read { client: self.clone(), call, known_version: None }
+    }
+
+    /// All about the key's latest value but its bytes, or `None` if it has none.
+    pub async fn head(&self, key: &str) -> Result<Option<Record>, Error> {
+        // The refusal of a HEAD has no body, so a proxy's 404 could pass for the store's.
+        Key::user(key).map_err(Error::invalid)?;
+        let (mut scanner, mut found) = (self.scan(key).end(&format!("{key}\0")).attributes().await?, None);
+        while let Some(Entry::Key(record, _)) = scanner.next().await? {
+            found = Some(record);
+        }
+        Ok(found)
     }
 
     pub(crate) async fn begin_download(&self, call: &Call) -> Result<Option<Download>, Error> {

@@ -31,7 +31,7 @@ impl Client {
     }
 }
 
-fn call(method: Method, key: &str, version: &str) -> Result<Call, Error> {
+pub(crate) fn call(method: Method, key: &str, version: &str) -> Result<Call, Error> {
     let mut call = Call::for_key(method, key)?;
     call.path += &format!("?{}", oncekv_api::encode_pairs([("version", version)]));
     Ok(call)

@@ -30,6 +30,7 @@ def _awaited(request: Callable[P, Call[T]]) -> Callable[P, Coroutine[Any, Any, T
 class Client(_requests.Base):
     """A client that blocks. Threads and forked processes may share one, and it needs no closing."""
 
+    head = _blocking(_requests.head)
     get = _blocking(_requests.get)
     download = _blocking(_requests.download)
     put = _blocking(_requests.put)
@@ -51,6 +52,7 @@ class Client(_requests.Base):
 class AsyncClient(_requests.Base):
     """A client for asyncio. A write that is cancelled may still be applied."""
 
+    head = _awaited(_requests.head)
     get = _awaited(_requests.get)
     download = _awaited(_requests.download)
     put = _awaited(_requests.put)

@@ -48,14 +48,50 @@ class Base:
         return self._made[1]
 
 
-def get(self: Base, key: str, *, version: str | None = None) -> Call[Object | None]:
-    """The key's latest value, or that `version` of it. `None` if it has none."""
-    return Call(self._native.get(key, version), lambda found: Object(*found) if found else None)
+def head(self: Base, key: str) -> Call[Record | None]:
+    """All about the key's latest value but its bytes. `None` if it has none."""
+    return Call(self._native.head(key), lambda found: record(found) if found else None)
 
 
-def download(self: Base, key: str, *, version: str | None = None) -> Call[Download | None]:
-    """As `get`, for a value that may be too large for memory."""
-    return Call(self._native.download(key, version), lambda found: Download(*found) if found else None)
+def _check_range(start: int, end: int | None) -> None:
+    if start < 0 or (end is not None and end <= start):
+        raise ValueError("a range needs 0 <= start < end")
+
+
+def get(
+    self: Base,
+    key: str,
+    *,
+    version: str | None = None,
+    start: int = 0,
+    end: int | None = None,
+    if_version: str | None = None,
+    unless_version: str | None = None,
+) -> Call[Object | None]:
+    """The key's latest value, or that `version` of it. `None` if it has none.
+
+    It gives only the bytes from `start` and before `end`. It raises `ConditionFailed` if the key doesn't have
+    `if_version`, or still has `unless_version`.
+    """
+    _check_range(start, end)
+    call = self._native.get(key, (version, start, end, if_version, unless_version))
+    return Call(call, lambda found: Object(*found) if found else None)
+
+
+def download(
+    self: Base,
+    key: str,
+    *,
+    version: str | None = None,
+    start: int = 0,
+    end: int | None = None,
+    if_version: str | None = None,
+    unless_version: str | None = None,
+) -> Call[Download | None]:
+    """As `get`, for a value that may be too large for memory. Its `size` is that of the range."""
+    _check_range(start, end)
+    call = self._native.download(key, (version, start, end, if_version, unless_version))
+    return Call(call, lambda found: Download(*found) if found else None)
 
 
 def put(
@@ -197,11 +233,21 @@ def resume(
 
 
 def changes(
-    self: Base, prefix: str, since: str | None, *, wait: float = 0, values: bool = False, attributes: bool = False
+    self: Base,
+    prefix: str,
+    since: str | None,
+    *,
+    start: str | None = None,
+    end: str | None = None,
+    wait: float = 0,
+    may_miss_deletes: bool = False,
+    values: bool = False,
+    attributes: bool = False,
 ) -> Call[Scan[Record | Deleted]]:
-    """The keys that have changed since the `point` of a scan of this prefix, or for `None` all. Some may be repeats.
+    """The keys that have changed since the `point` of a scan of the same span, or for `None` all. Some may be repeats.
 
-    If there is none, it waits for up to `wait` seconds. It raises `PointGone` once the point is too old.
+    If there is none, it waits for up to `wait` seconds. It raises `PointGone` once the point is too old, unless it
+    `may_miss_deletes` that the cluster has forgotten.
     """
-    options = {"prefix": prefix, "values": values, "attributes": attributes}
-    return Call(self._native.changes(since, timedelta(seconds=wait), options), scan_with(Deleted))
+    options = {"prefix": prefix, "start": start, "end": end, "values": values, "attributes": attributes}
+    return Call(self._native.changes(since, timedelta(seconds=wait), may_miss_deletes, options), scan_with(Deleted))

@@ -3,7 +3,7 @@
 use crate::{
     call::{Call, exception},
     process::Local,
-    streams::{Source, Stream},
+    streams::{self, Source, Stream},
 };
 use bytes::Bytes;
 use oncekv_client::{self as rust, Attributes, Edits, History, Period, Rule, Write, file::Contents};
@@ -42,6 +42,23 @@ impl WriteOptions {
 
     fn call(self, write: Write<String>) -> PyResult<Call> {
         Ok(Call::new(self.for_value(write, period(self.expires.as_deref())?).into_future()))
+    }
+}
+
+/// A version, a range's start and end, and the versions that the key must and must not have.
+#[derive(Default, PartialEq, FromPyObject)]
+pub struct ReadOptions(Option<String>, u64, Option<u64>, Option<String>, Option<String>);
+
+impl ReadOptions {
+    fn read(self, client: &rust::Client, key: &str) -> rust::Read {
+        let Self(version, start, end, if_version, unless_version) = self;
+        let read = match (client.read(key, version.as_deref()), end) {
+            (read, Some(end)) => read.range(start..end),
+            (read, None) if start > 0 => read.range(start..),
+            (read, None) => read,
+        };
+        let read = if_version.as_deref().into_iter().fold(read, rust::Read::if_version);
+        unless_version.as_deref().into_iter().fold(read, rust::Read::unless_version)
     }
 }
 
@@ -110,29 +127,29 @@ impl Client {
         Ok(Self(Local::new(if bulk { builder.bulk() } else { builder }.build().map_err(exception)?)))
     }
 
-    fn get(&self, key: String, version: Option<String>) -> PyResult<Call> {
+    fn head(&self, key: String) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { Ok(client.head(&key).await?.map(|it| streams::record(it, None))) }))
+    }
+
+    fn get(&self, key: String, options: ReadOptions) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move {
-            let found = match version {
-                Some(version) => client.get_version(&key, &version).await?,
-                None => client.get(&key).await?,
+            // Only a plain get uses the client's hot values.
+            let found = match options == ReadOptions::default() {
+                true => client.get(&key).await?,
+                false => options.read(&client, &key).get().await?,
             };
             Ok(found.map(|it| (it.value, it.version, it.modified, it.attributes)))
         }))
     }
 
-    fn download(&self, key: String, version: Option<String>) -> PyResult<Call> {
-        let client = self.0.get()?.clone();
+    fn download(&self, key: &str, options: ReadOptions) -> PyResult<Call> {
+        let read = options.read(self.0.get()?, key);
         let parts = |it: rust::Download| {
             (it.size, it.version.clone(), it.modified, it.attributes.clone(), Stream::new(Source::Download(it)))
         };
-        Ok(Call::new(async move {
-            let found = match version {
-                Some(version) => client.download_version(&key, &version).await?,
-                None => client.download(&key).await?,
-            };
-            Ok(found.map(parts))
-        }))
+        Ok(Call::new(async move { Ok(read.download().await?.map(parts)) }))
     }
 
     fn put(&self, key: &str, value: &[u8], options: WriteOptions) -> PyResult<Call> {
@@ -218,8 +235,15 @@ impl Client {
         Ok(Call::new(async { Ok(Stream::new(Source::Scan(scan.await?))) }))
     }
 
-    fn changes(&self, since: Option<&str>, wait: Duration, options: ScanOptions) -> PyResult<Call> {
+    fn changes(
+        &self,
+        since: Option<&str>,
+        wait: Duration,
+        may_miss_deletes: bool,
+        options: ScanOptions,
+    ) -> PyResult<Call> {
         let changes = match (options.scan(self.0.get()?), since) {
+            (scan, Some(point)) if may_miss_deletes => scan.since(point).wait(wait).may_miss_deletes(),
             (scan, Some(point)) => scan.since(point).wait(wait),
             (scan, None) => scan.changes(),
         };

@@ -17,7 +17,7 @@ pub enum Source {
 }
 
 #[derive(IntoPyObject)]
-enum Item {
+pub enum Item {
     /// Its key, version, size, date, attributes and value.
     Record(String, String, u64, String, Option<Attributes>, Option<Bytes>),
     /// A subfolder, or a deleted key.
@@ -28,7 +28,7 @@ enum Item {
 /// A cursor and a point.
 type End = (Option<String>, Option<String>);
 
-fn record(it: Record, value: Option<Bytes>) -> Item {
+pub fn record(it: Record, value: Option<Bytes>) -> Item {
     Item::Record(it.key, it.version, it.size, it.modified, it.attributes, value)
 }
 

@@ -134,3 +134,45 @@ def test_a_rule_for_all_keys_holds_until_it_is_removed(client, folder):
     client.remove_rule("", all=True)
     client.put(folder, b"third")
     assert len(client.versions(folder)) == 2
+
+
+def test_a_head_gives_all_but_the_bytes_of_just_its_key(client, folder):
+    client.put(f"{folder}ab", b"other")
+    assert client.head(f"{folder}a") is None
+    version = client.put(f"{folder}a", b"text", content_type="text/plain")
+    found = client.head(f"{folder}a")
+    assert (found.version, found.size, found.attributes, found.value) == (
+        version,
+        4,
+        {"content-type": "text/plain"},
+        None,
+    )
+
+
+@pytest.mark.parametrize("size", [100, 20 << 20])
+def test_a_get_takes_a_range_and_conditions(client, folder, size):
+    key, value = f"{folder}a", os.urandom(size)
+    old, version = client.put(key, b"old"), client.put(key, value)
+    for start, end in [(0, 1), (5, 9), (size - 3, None), (size - 3, size + 5)]:
+        assert client.get(key, start=start, end=end, if_version=version).value == value[start:end]
+    assert b"".join(client.download(key, start=7, unless_version=old)) == value[7:]
+    for read in (client.get, client.download):
+        for condition in ({"if_version": old}, {"unless_version": version}):
+            with pytest.raises(ConditionFailed) as failed:
+                read(key, **condition)
+            assert failed.value.current == version
+    with pytest.raises(Refused, match="bytes"):
+        client.get(key, start=size)
+    with pytest.raises(ValueError):
+        client.get(key, start=3, end=3)
+    assert client.get(f"{folder}none", end=3, unless_version=old) is None
+
+
+def test_changes_keep_to_their_span(client, folder):
+    span = {"start": f"{folder}b", "end": f"{folder}d"}
+    first = client.changes(folder, None, **span)
+    assert list(first) == []
+    for name in "abcd":
+        client.put(f"{folder}{name}", b"text")
+    changed = client.changes(folder, first.point, may_miss_deletes=True, **span)
+    assert [it.key for it in changed] == [f"{folder}b", f"{folder}c"]
