@@ -4,7 +4,7 @@
 //! Invariant: bytes serve once, for a short time, and never after their file has changed. So `verify` and the scrub
 //! still see what the device has.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use oncekv_storage::disk::{BLOCK_BYTES, FileId, Region};
 use std::{
     collections::VecDeque,
@@ -36,9 +36,25 @@ pub struct Stream {
     /// How far its last read of the device went beyond what was wanted.
     pub reach_bytes: u64,
     pub read_at: Instant,
+    /// That read met the file's end.
+    pub has_ended: bool,
 }
 
 impl Stream {
+    pub fn after(region: Region) -> Self {
+        let (file, offset_bytes) = (region.file, region.offset_bytes + region.len_bytes);
+        Self { file, offset_bytes, bytes: Bytes::new(), reach_bytes: 0, read_at: Instant::now(), has_ended: false }
+    }
+
+    pub fn skip_to(&mut self, offset_bytes: u64) {
+        self.bytes.advance(self.bytes.len().min((offset_bytes - self.offset_bytes) as usize));
+        self.offset_bytes = offset_bytes;
+        if self.bytes.is_empty() {
+            // Or its memory would stay.
+            self.bytes = Bytes::new();
+        }
+    }
+
     pub fn end_bytes(&self) -> u64 {
         self.offset_bytes + self.bytes.len() as u64
     }
@@ -55,7 +71,16 @@ impl Ahead {
             stream.file == region.file
                 && (stream.offset_bytes..=stream.end_bytes() + GAP_BYTES).contains(&region.offset_bytes)
         };
-        let stream = self.streams.remove(self.streams.iter().rposition(goes_on)?)?;
+        self.remove_last(goes_on)
+    }
+
+    /// A stream that has used most of what was read for it.
+    pub fn take_hungry(&mut self) -> Option<Stream> {
+        self.remove_last(|stream| !stream.has_ended && (stream.bytes.len() as u64) < stream.reach_bytes / 2)
+    }
+
+    fn remove_last(&mut self, is_wanted: impl Fn(&Stream) -> bool) -> Option<Stream> {
+        let stream = self.streams.remove(self.streams.iter().rposition(is_wanted)?)?;
         self.held_bytes -= held_bytes(&stream);
         Some(stream)
     }
@@ -92,5 +117,5 @@ impl Ahead {
 
 /// Its memory is freed only as a whole.
 fn held_bytes(stream: &Stream) -> u64 {
-    if stream.bytes.is_empty() { 0 } else { stream.reach_bytes }
+    if stream.bytes.is_empty() { 0 } else { stream.reach_bytes.max(stream.bytes.len() as u64) }
 }

@@ -150,7 +150,12 @@ impl Mounted {
         let is_get = matches!(job, DriveJob::Read { purpose: Purpose::Get, .. });
         if let Some(number) = self.device.queue.admit(is_get, reply) {
             let (device, pool) = (self.device.clone(), if is_get { &self.gets } else { &self.others });
-            pool.spawn(move || device.queue.finish(number, device.run(job)));
+            pool.spawn(move || {
+                device.queue.finish(number, device.run(job));
+                if !is_get {
+                    device.read_ahead_while_idle();
+                }
+            });
         }
     }
 

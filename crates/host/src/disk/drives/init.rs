@@ -18,8 +18,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// A running node holds the lock for a moment whenever it looks for a drive.
-const LOCK_PATIENCE: Duration = Duration::from_millis(500);
+/// A running node lets go of a drive that was wiped at its next check.
+const LOCK_PATIENCE: Duration = Duration::from_secs(4);
 
 /// Returns false if it has a new label already. `erase` allows deleting the values that it holds.
 pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {

@@ -186,22 +186,11 @@ impl Device {
 
     /// Reads ahead, if this goes on from an earlier read.
     fn read_on(&self, region: Region) -> io::Result<Bytes> {
-        let Region { file, offset_bytes, len_bytes } = region;
-        let end_bytes = offset_bytes + len_bytes;
         let stream = self.ahead.lock().take(region);
         // Damage in what lies ahead is none of this read's business.
         let (bytes, stream) = match stream.and_then(|stream| self.go_on(stream, region).ok()) {
             Some(found) => found,
-            None => {
-                let stream = Stream {
-                    file,
-                    offset_bytes: end_bytes,
-                    bytes: Bytes::new(),
-                    reach_bytes: 0,
-                    read_at: Instant::now(),
-                };
-                (self.read(region, true)?, stream)
-            }
+            None => (self.read(region, true)?, Stream::after(region)),
         };
         self.ahead.lock().put(stream);
         Ok(bytes)
@@ -209,26 +198,39 @@ impl Device {
 
     /// The region is copied out, since a value may be held for long.
     fn go_on(&self, mut stream: Stream, region: Region) -> io::Result<(Bytes, Stream)> {
-        let (mut wanted, end_bytes) =
-            (self.buffers.take(region.len_bytes as usize), region.offset_bytes + region.len_bytes);
-        let held = stream.bytes.get((region.offset_bytes - stream.offset_bytes) as usize..).unwrap_or_default();
-        let (first, rest) = wanted.as_mut().split_at_mut(held.len().min(region.len_bytes as usize));
-        first.copy_from_slice(&held[..first.len()]);
-        if rest.is_empty() {
-            stream.bytes = stream.bytes.slice((end_bytes - stream.offset_bytes) as usize..);
-        } else {
-            stream.reach_bytes = self.ahead.lock().next_reach_bytes(&stream);
-            let mut buffer = self.buffers.take(rest.len() + stream.reach_bytes as usize);
-            let filled = self.fill(region.file, end_bytes - rest.len() as u64, buffer.as_mut(), true)?;
-            if filled < rest.len() {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            rest.copy_from_slice(&buffer.as_ref()[..rest.len()]);
-            let whole = filled - filled % BLOCK_BYTES as usize;
-            (stream.bytes, stream.read_at) = (Bytes::from_owner(buffer).slice(rest.len()..whole), Instant::now());
+        let len = region.len_bytes as usize;
+        stream.skip_to(region.offset_bytes);
+        if stream.bytes.len() < len {
+            self.extend(&mut stream, len)?;
         }
-        stream.offset_bytes = end_bytes;
+        let mut wanted = self.buffers.take(len);
+        wanted.as_mut().copy_from_slice(stream.bytes.get(..len).ok_or(ErrorKind::UnexpectedEof)?);
+        stream.skip_to(region.offset_bytes + region.len_bytes);
         Ok((Bytes::from_owner(wanted), stream))
+    }
+
+    /// Reads until the stream has `least` bytes, and then its reach.
+    fn extend(&self, stream: &mut Stream, least: usize) -> io::Result<()> {
+        stream.reach_bytes = self.ahead.lock().next_reach_bytes(stream);
+        let held = stream.bytes.len();
+        let mut buffer = self.buffers.take(least.max(held) + stream.reach_bytes as usize);
+        let (first, rest) = buffer.as_mut().split_at_mut(held);
+        first.copy_from_slice(&stream.bytes);
+        let filled = self.fill(stream.file, stream.end_bytes(), rest, true)?;
+        stream.has_ended = filled < rest.len();
+        stream.read_at = if held > 0 { stream.read_at } else { Instant::now() };
+        stream.bytes = Bytes::from_owner(buffer).slice(..held + filled - filled % BLOCK_BYTES as usize);
+        Ok(())
+    }
+
+    /// So a lone scan keeps all its drives at work, and doesn't wait for each in turn. Only gets may run beside it.
+    pub fn read_ahead_while_idle(&self) {
+        while self.queue.has_no_job() {
+            let Some(mut stream) = self.ahead.lock().take_hungry() else { return };
+            if self.extend(&mut stream, 0).is_ok() {
+                self.ahead.lock().put(stream);
+            }
+        }
     }
 
     fn append(&self, run: &Run) -> io::Result<()> {

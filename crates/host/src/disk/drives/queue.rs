@@ -121,6 +121,10 @@ impl Queue {
         error
     }
 
+    pub fn has_no_job(&self) -> bool {
+        self.state.lock().replies.is_empty()
+    }
+
     pub fn cause_of_end(&self) -> Option<String> {
         self.state.lock().end.clone()
     }
