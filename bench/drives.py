@@ -219,6 +219,7 @@ def streams(rig: Rig) -> Figures:
         rig.command(name, *words)
         used = rig.since(before)
         figures |= {name: live_mb / used["s"], f"{name}_read": used["read_bytes"] / 1e6 / live_mb}
+        figures[f"{name}_arm_busy"] = arms(rig, used)["arm_busy"]
     (rig.dir / "backup.tar").unlink()
     rig.kill(0)
     time.sleep(1)
@@ -260,14 +261,19 @@ def a_loss(rig: Rig) -> Figures:
         time.sleep(0.1)
     rig.charge()
     rig.label(0, rig.drives[0])
+    before = rig.totals()
     seconds = rig.seconds_until_whole()
+    used = rig.since(before)
     rig.charge(False)
     rig.command("verify")
-    return {"lost_MB": lost_mb, "repair_MB_s": lost_mb / seconds}
+    return {"lost_MB": lost_mb, "repair_MB_s": lost_mb / seconds, "read": used["read_bytes"] / 1e6 / lost_mb} | arms(
+        rig, used
+    )
 
 
 def empty(folder: Path) -> None:
-    for entry in folder.iterdir():
+    """The label goes first, or its node might mend it."""
+    for entry in sorted(folder.iterdir(), key=lambda entry: entry.stem != "label"):
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
 
 

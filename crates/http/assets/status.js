@@ -97,9 +97,17 @@ const SLOWNESS = { disk: "its disk takes far longer than the others'", late: "it
 const absentDrives = ({ drives = [] }) => drives.filter((drive) => drive.state !== "up");
 const driveState = (drive) => (drive.is_leaving && drive.state === "up" ? "leaving" : drive.state);
 
+const DRIVE_STEPS = {
+  starting: "wait for the node to check it",
+  unlabelled: "mount it, or label a new one with oncekv init --drive",
+  foreign: "the drive there is another data folder's, so mount the right one, or erase it",
+  duplicate: "the drive there is a copy of another, so mount the right one, or erase it",
+  replaced: "wait for its values to be repaired",
+};
+
 function driveTrouble(node) {
-  const listed = absentDrives(node).map((drive) => `${drive.path} (${drive.state})`);
-  return node.up && listed.length && `lacks ${listed.join(", ")}, and oncekv status says what to do`;
+  const describe = ({ path, state, problem }) => `${path} (${state}): ${DRIVE_STEPS[problem] ?? "check its disk, or replace it"}`;
+  return node.up && absentDrives(node).length && `lacks ${absentDrives(node).map(describe).join("; and ")}`;
 }
 
 const TROUBLES = [

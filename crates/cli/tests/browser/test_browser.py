@@ -78,6 +78,16 @@ def test_the_page_follows_the_cluster(page, tmp_path):
     assert not errors
 
 
+def test_the_page_lists_each_drive_and_names_one_that_is_away(page, tmp_path):
+    with dev(tmp_path, "--drives=2") as port:
+        page.goto(f"http://127.0.0.1:{port}/")
+        expect(page.locator("#devices .up")).to_have_count(9)
+        (tmp_path / str(port) / "n2-drive1").rename(tmp_path / str(port) / "aside")
+        expect(page.locator("#devices tr", has_text="n2-drive1")).to_contain_text("away")
+        expect(page.locator("#problems")).to_contain_text("n2-drive1 (away): mount it")
+        expect(page.get_by_role("status")).to_contain_text("not every drive is up")
+
+
 def test_the_page_plots_requests_errors_and_latency(page, tmp_path):
     with dev(tmp_path) as port:
         page.goto(f"http://127.0.0.1:{port}/")

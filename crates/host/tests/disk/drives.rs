@@ -147,6 +147,21 @@ fn a_missing_file_is_damage_only_while_its_drive_is_there() {
 }
 
 #[test]
+fn a_file_that_is_deleted_from_outside_ends_the_mount_with_no_read() {
+    let rig = Rig::new();
+    let mount = rig.mount(0);
+    for job in [append_block(0, 0), append_block(1, 0), DriveJob::Remove(file(0))] {
+        rig.run(mount, job).unwrap();
+    }
+    // This has the drive checked.
+    assert!(matches!(rig.read(mount, region(0, 0, BLOCK), Purpose::Get), Err(DiskError::Unreadable(_))));
+    // A folder's time of change may be as coarse as the kernel's ticks.
+    sleep(Duration::from_millis(20));
+    fs::remove_file(rig.path(0, 1)).unwrap();
+    rig.until(0, |now| now.ok().filter(|now| now.id != mount.id));
+}
+
+#[test]
 fn a_file_that_is_not_as_it_was_left_is_never_appended_to() {
     let rig = Rig::new();
     for (drive, offset) in [(0, 0), (1, 2 * BLOCK)] {

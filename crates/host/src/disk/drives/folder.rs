@@ -22,6 +22,7 @@ use std::{
         unix::fs::{MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 pub struct DriveFolder {
@@ -122,6 +123,11 @@ impl DriveFolder {
         names.retain(|name| name != "lost+found" && !self.label.owns(&self.through.join(name)));
         names.sort_unstable();
         Ok(names)
+    }
+
+    /// When a name was last added or removed.
+    pub fn changed_at(&self) -> io::Result<SystemTime> {
+        self.handle.metadata()?.modified()
     }
 
     pub fn info(&self, file: FileId) -> io::Result<FileInfo> {

@@ -4,6 +4,7 @@
 
 use super::{
     ahead::{Ahead, Stream},
+    census::Census,
     folder::{DriveFolder, Space, cold_file},
     queue::Queue,
 };
@@ -33,6 +34,7 @@ pub struct Device {
     pub label: Mutex<Label>,
     pub space: Mutex<Space>,
     pub ahead: Mutex<Ahead>,
+    census: Census,
     /// Held while the label is written or checked.
     labelling: Mutex<()>,
     /// From its first job on. Until then it may be another's, and is neither locked nor written to.
@@ -51,6 +53,7 @@ impl Device {
             label: label.into(),
             space: space.into(),
             ahead: Ahead::new((space.capacity_bytes / 16).clamp(8 << 20, 64 << 20)).into(),
+            census: Census::default(),
             labelling: Mutex::default(),
             is_ours: false.into(),
             has_moved: false.into(),
@@ -97,7 +100,7 @@ impl Device {
         changed
     }
 
-    /// Ends the mount unless the drive is still at its path, and gives its label. Mends a damaged copy of that.
+    /// Ends the mount unless the drive is still at its path, has its files, and gives its label. Mends a damaged copy of that.
     pub fn check(&self) -> Result<(), DiskError> {
         let _labelling = self.labelling.lock();
         let (folder, label) = (&self.folder, *self.label.lock());
@@ -108,6 +111,8 @@ impl Device {
         let check = || {
             if !folder.is_mounted()? {
                 moved("it has been unmounted, moved or deleted")
+            } else if self.census.lacks_file(folder)? {
+                moved("files of it have been deleted")
             } else if folder.has_whole(&label) {
                 Ok(())
             } else if folder.label()? != Some(label) {
@@ -142,6 +147,7 @@ impl Device {
 
     fn list(&self) -> io::Result<Done> {
         let names = self.queue.operate(|| self.folder.names())?;
+        self.census.files.lock().extend(names.iter().filter_map(cold_file));
         let info = |file| self.queue.operate(|| if_present(self.folder.info(file))).transpose();
         Ok(Done::Listed(names.iter().filter_map(cold_file).filter_map(info).try_collect()?))
     }
@@ -236,6 +242,7 @@ impl Device {
     fn append(&self, run: &Run) -> io::Result<()> {
         let Region { file, offset_bytes, len_bytes } = run.region;
         let handle = self.queue.operate(|| self.folder.to_change(file, offset_bytes == 0))?;
+        self.census.files.lock().insert(file);
         // Writing past its end would hide that it is an old copy.
         if self.queue.operate(|| handle.metadata())?.len() != offset_bytes {
             return Err(io::Error::other("it is not as long as it was left"));
@@ -265,6 +272,7 @@ impl Device {
 
     fn remove(&self, file: FileId) -> io::Result<()> {
         self.ahead.lock().forget(file);
+        self.census.files.lock().remove(&file);
         self.queue.operate(|| self.folder.remove(file))?;
         self.queue.operate(|| self.folder.sync())
     }

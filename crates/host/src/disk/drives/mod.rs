@@ -7,10 +7,11 @@
 //! | `bay` | Watches one path, and has the threads of the drive there |
 //! | `queue` | Deadlines, and gets before other work |
 //! | `jobs`, `ahead` | Reads and writes, and reading ahead |
-//! | `folder`, `init` | The label and the files |
+//! | `folder`, `census`, `init` | The label and the files |
 
 mod ahead;
 mod bay;
+mod census;
 mod folder;
 mod init;
 mod jobs;
