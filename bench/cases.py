@@ -13,7 +13,7 @@ from changes import changes
 from cluster import Cluster, Figures, Results
 from deaths import silent_deaths, silent_deaths_s3, stand_in
 from disk import run
-from mirror import mirror
+from mirror import mirror, mirror_cost
 from overload import TRIALS
 from purge import purge
 from scale import loss, scale
@@ -248,6 +248,8 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     "changes": changes,
     "mirror-autosave": partial(mirror, "--workload=autosave --load=800MB"),
     "mirror-edits": partial(mirror, "--workload=autosave --load=800MB --edits"),
+    "mirror-cost": partial(mirror_cost, "--workload=autosave --load=200MB", False),
+    "mirror-cost-history": partial(mirror_cost, "--workload=autosave --load=200MB", True),
     "mirror-documents": partial(mirror, "--workload=half-text --load=1GB"),
     "purge": purge,
     **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss, backup) for n in (3, 12, 40, 120)},

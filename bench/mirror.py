@@ -1,4 +1,4 @@
-"""The experiments behind docs/mirror.md: a mirror's lag and bytes, at 70% of what its source takes without one."""
+"""The experiments behind docs/mirror.md: a mirror's lag and bytes, and what it takes from its source's top rate."""
 
 import copy
 import json
@@ -6,6 +6,7 @@ import math
 import os
 import statistics
 import time
+from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 from urllib.parse import quote
@@ -38,11 +39,50 @@ def spread(seconds: list[float]) -> Figures:
     return {"median": round(statistics.median(seconds), 2), "max": max(seconds)}
 
 
+def saves(workload: str, options: Namespace) -> str:
+    return f"{workload} --text={options.text} --mix=put=100 --steady=10TB --workers=256"
+
+
+def halves(cores: list[int]) -> tuple[list[int], list[int]]:
+    """Each site has one, as a second site takes none of the first one's cores. The clients are at the source."""
+    return cores[: len(cores) // 2], cores[len(cores) // 2 :]
+
+
+def top_rate(workload: str, options: Namespace, has_history: bool, is_mirrored: bool) -> Figures:
+    cores, far = sorted(os.sched_getaffinity(0)), copy.copy(options)
+    far.port += 100
+    with Cluster(options) as source, Cluster(far) as target:
+        source.callback(os.sched_setaffinity, 0, cores)
+        for site, own in zip((source, target), halves(cores), strict=True):
+            os.sched_setaffinity(0, own)
+            site.start_in_memory(options.nodes)
+        words = ("mirror", "b/", f"--to={target.endpoint}")
+        if has_history:
+            source.command("rule", "set", "b/", "--history")
+        if is_mirrored:
+            source.command(*words, "--once")
+            target.spawn(*words, f"--endpoint={source.endpoint}", "--json")
+        os.sched_setaffinity(0, halves(cores)[0])
+        results = source.bench(f"{saves(workload, options)} --prefix=b/ --duration={options.seconds or STEADY_S}s")
+        if "FAILED" in results:
+            raise RuntimeError("the load has failed")
+        figures = {name: round(results["steady"][name], 2) for name in ("ops_per_s", "cpu_s_per_acked_gb")}
+        if is_mirrored:
+            figures["last_lag_s"] = json.loads(source.command(*words, "--status"))["lag_seconds"]
+        return figures
+
+
+def mirror_cost(workload: str, has_history: bool, cluster: Cluster) -> Results:
+    """Each run has fresh sites. A rate that the mirror has not kept up with shows in its lag."""
+    alone, mirrored = (top_rate(workload, cluster.options, has_history, it) for it in (False, True))
+    lost = {"percent": round(100 * (1 - mirrored["ops_per_s"] / alone["ops_per_s"]), 1)}
+    return {"alone": alone, "mirrored": mirrored, "lost": lost}
+
+
 def mirror(workload: str, source: Cluster) -> Results:
-    load = f"{workload} --text={source.options.text} --mix=put=100 --steady=10TB --workers=256"
-    # Each site has half of the cores, as a second site takes none of the first one's. The clients are at the source.
-    cores = sorted(os.sched_getaffinity(0))
-    east, west = cores[: len(cores) // 2], cores[len(cores) // 2 :]
+    """At 70% of what the source takes without one."""
+    load, cores = saves(workload, source.options), sorted(os.sched_getaffinity(0))
+    east, west = halves(cores)
     os.sched_setaffinity(0, east)
     source.start_in_memory()
     peak = source.bench(f"{load} --prefix=a/ --duration={PEAK_S}s")["steady"]["ops_per_s"]
