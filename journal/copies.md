@@ -68,17 +68,21 @@ One node for each site, in memory, on two cores each of a busy machine. The sour
 | All mirrored, in the runs between those | 4,756, 4,472, 4,829 | 0.3 to 0.8 s |
 | All mirrored, at half of the top rate | 2,290 | 0.3 to 0.6 s |
 
-So a source whose cores are saturated loses 13%, where the aim was under 10%. The mirror's own process took 0.09 of a core. Nothing has been tuned, and no larger or distant site has been measured.
+So a source whose cores are saturated lost 13%, where the aim was under 10%. The mirror's own process took 0.09 of a core.
+
+`bench/run.py mirror-cost` then measured a release build on a quiet machine: three nodes and eight cores for each site, in memory, with 256 clients at the source, for 15 s.
+
+| | Saves a second, alone | Mirrored | Lost | Lag at the end |
+|---|---|---|---|---|
+| No rule | 14,672, 15,071, 17,330 | 13,301, 13,423, 14,315 | 9%, 11%, 17% | 1.3 to 2.0 s |
+| Under `history` | 11,976, 11,388, 12,442 | 10,595, 10,899, 12,738 | 12%, 4%, -2% | 10 to 12 s |
+
+With no rule the aim is still missed, by a little. Under `history` the mirror doesn't keep up with that rate, so the loss says little. Nothing has been tuned or profiled.
+A longer round would skip more saves of busy keys, at the cost of lag. No larger or distant site has been measured.
 
 ## What the tests still lack
 
-A second reading of the replaced tests found these gaps.
-
 | Where | Gap |
 |---|---|
-| No test | A sibling backup is refused after a failed restore among other keys. A client makes the bucket during a restore. A restored value past its expiry expires again. A large value's backup while a version is destroyed. `--promote` refuses over 30 s of staged rows. A part holds its own pass after `recover` at the source |
-| `cli/tests/sites/restore.rs` | `check_complete` skips all checks of a key that has only kept versions, where it should skip only that of its value. No check says that a site's own rule stays |
-| `sim/src/record.rs` | It accepts `IsCopy` for any key |
-| `sim/src/stamps.rs` | It skips a copied version's date too, where only its stamp may change |
-| `sim/src/front/sites/operator.rs` | Outside drills, any divergence passes. CI's seeds need not reach a rejoin, a `recover` or a standby, and no mistake has been planted for those |
-| `oncekv-faults` | No scenario has a standby |
+| `sim/src/front/sites` | Only one run in 17 had a target that lost a large value's pieces and kept its row, and CI's seeds need not. No mistake has been planted for a rejoin, a `recover` or a standby. No prefix inherits a rule |
+| `oncekv-faults` | Its standby is never promoted, and its restores are not killed |

@@ -173,7 +173,8 @@ fn main() -> ExitCode {
         }
         let runtime = runtime(&arguments.command)?;
         let outcome = runtime.block_on(run(arguments));
-        runtime.shutdown_background();
+        // An interrupted command's threads go on until the exit. They would panic at a timer of a runtime that has shut down.
+        std::mem::forget(runtime);
         outcome
     });
     let Err(error) = outcome else { return ExitCode::SUCCESS };

@@ -28,6 +28,7 @@ pub(crate) struct Call {
     paused_for: Duration,
     /// The simulated client that made it. Without one, the answer is kept for [`Cluster::wait`].
     pub client: Option<u32>,
+    is_of_front_end: bool,
 }
 
 #[derive(Default)]
@@ -61,7 +62,10 @@ impl Cluster {
                 let process = self.process(life).expect("it is alive");
                 let (paused_for, sent_after) = (process.paused_by(now), process.node.back_at());
                 let wakes_in = process.paused_by(Duration::MAX) - paused_for;
-                self.calls.open.insert(id, Call { life, request: request.clone(), sent: self.now, paused_for, client });
+                self.calls.open.insert(
+                    id,
+                    Call { life, request: request.clone(), sent: self.now, paused_for, client, is_of_front_end: false },
+                );
                 let deadline = urgency.timeout.map(|timeout| self.clocks_of(node).moment + timeout);
                 let arrival = Arrival { sent_after, deadline, is_bulk: urgency.is_bulk, has_waited: false };
                 if let Some(time) = urgency.leaves_after {
@@ -87,7 +91,9 @@ impl Cluster {
         let (id, sent) = (self.calls.made, self.now);
         tracing::debug!("request {id} of a front end: {request:?}");
         let paused_for = self.process(life).expect("it is alive").paused_by(sent);
-        self.calls.open.insert(id, Call { life, request: request.clone(), sent, paused_for, client: None });
+        self.calls
+            .open
+            .insert(id, Call { life, request: request.clone(), sent, paused_for, client: None, is_of_front_end: true });
         self.tell(
             life,
             Event::Request { id: RequestId(id), arrival: Arrival { sent_after, ..Arrival::default() }, request },
@@ -123,6 +129,13 @@ impl Cluster {
 
     pub(crate) fn wait_for_all_calls(&mut self) {
         while !self.run_until(secs(1), |cluster| cluster.calls.open.is_empty()) {
+            self.check_deadlines();
+        }
+    }
+
+    /// A front end's calls are in no record. While ranges are down, it may always have some open.
+    pub(crate) fn wait_for_recorded_calls(&mut self) {
+        while !self.run_until(secs(1), |cluster| cluster.calls.open.values().all(|call| call.is_of_front_end)) {
             self.check_deadlines();
         }
     }

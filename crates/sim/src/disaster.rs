@@ -191,7 +191,7 @@ impl Cluster {
         dead.iter().for_each(|&node| self.destroy(node));
         self.end_faults();
         self.set_load(None);
-        self.wait_for_all_calls();
+        self.wait_for_recorded_calls();
         self.check_history();
         self.sleep(secs(2) + rescue::WAIT);
         let mut recovery = Recovery::default();

@@ -14,6 +14,8 @@ use std::{
 
 #[derive(Default)]
 pub(crate) struct Record {
+    /// What has ever been locked as a copy, with no front end.
+    pub locked: Vec<Span>,
     pub operations: Vec<Operation>,
     /// Each open scan's place among the operations, and the key that its next page starts at.
     pub scans: BTreeMap<Unique, (usize, Key)>,
@@ -177,6 +179,8 @@ impl Record {
     pub fn add(&mut self, call: &Call, answer: &Answer, now: Duration) {
         let (sent_us, answered_us) = (call.sent.as_micros() as u64, now.as_micros() as u64);
         self.sightings.add(&call.request, answer, call.sent, now);
+        let is_refused = matches!(answer, Err(Error::IsCopy));
+        assert!(!is_refused || self.may_meet_lock(&call.request), "wrong answer: {:?} is in no copy", call.request);
         let mut push = |action| {
             self.operations.push(Operation { client: call.client.unwrap_or(0), sent_us, answered_us, action });
             self.operations.len() - 1
@@ -227,6 +231,20 @@ impl Record {
                 panic!("wrong answer: {:?} got {other:?}", call.request)
             }
             _ => {}
+        }
+    }
+
+    fn may_meet_lock(&self, request: &Request) -> bool {
+        let is_locked = |key: &Key| crate::front::is_copied(key) || self.locked.iter().any(|span| span.contains(key));
+        match request {
+            Request::Write(write) => is_locked(&write.key),
+            Request::Batch(batch) => batch
+                .operations
+                .iter()
+                .flat_map(|it| it.action.source().map(|from| &from.key).into_iter().chain([&it.key]))
+                .any(is_locked),
+            Request::DeleteSpan(delete) => self.locked.iter().any(|span| span.overlaps(&delete.span)),
+            _ => false,
         }
     }
 

@@ -26,7 +26,7 @@ impl Cluster {
 
     /// The first step of a change, without the others.
     pub fn store_rules(&mut self, via: usize, rules: &[(&str, PrefixRules)]) -> TableCopy {
-        let mut copy = Self::table(rules, self.now.as_micros() as u64);
+        let mut copy = self.table(rules, self.now.as_micros() as u64);
         let mut write =
             Write { key: Key::new(Space::System, RULES), ..Self::write_of(RULES, Some(copy.bytes.clone())) };
         if let Change::Put { attributes, .. } = &mut write.change {
@@ -40,7 +40,9 @@ impl Cluster {
         copy
     }
 
-    fn table(rules: &[(&str, PrefixRules)], serial: u64) -> TableCopy {
+    fn table(&mut self, rules: &[(&str, PrefixRules)], serial: u64) -> TableCopy {
+        let locked = rules.iter().filter(|(_, rules)| rules.copy.is_some());
+        self.record.locked.extend(locked.map(|(prefix, _)| Span::prefix(Key::new(Space::User, prefix))));
         let bytes = serde_json::to_vec(&BTreeMap::from_iter(rules.iter().cloned())).expect("its keys are text").into();
         let (table, records) = (NameHash::of(RULES), Default::default());
         TableCopy { table, serial, version: None, records, bytes, vouchers: None }
@@ -62,7 +64,7 @@ impl Cluster {
         let mut rules = Vec::from_iter(prefixes.iter().map(|&(prefix, keep)| (prefix, rules(keep))));
         let copy = Some(oncekv_types::CopyLock { source: "the load".into(), inherited: None });
         rules.extend(locked.map(|prefix| (prefix, PrefixRules { copy, ..PrefixRules::default() })));
-        let copy = Self::table(&rules, 1 + self.now.as_micros() as u64);
+        let copy = self.table(&rules, 1 + self.now.as_micros() as u64);
         self.versions.rules = Some(Request::ShareTable(copy.into(), Moment::default()));
         self.nodes().for_each(|node| self.share_lasting_rules(node));
     }

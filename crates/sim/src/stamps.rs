@@ -85,8 +85,14 @@ impl Sightings {
             Entry::Vacant(first) => {
                 _ = first.insert(Sighting { item: item.clone(), other_stamp: None, is_get, sent, answered })
             }
-            // A copy may install a version again.
-            Entry::Occupied(_) if key.name().starts_with(crate::copier::PREFIX) || crate::front::is_copied(key) => {}
+            // A copy may install a version again, with another stamp.
+            Entry::Occupied(first) if key.name().starts_with(crate::copier::PREFIX) || crate::front::is_copied(key) => {
+                let first = &first.get().item;
+                assert!(
+                    first.modified_unix_ms == item.modified_unix_ms,
+                    "wrong date: {key:?} had {first:?}, and has {item:?}"
+                );
+            }
             Entry::Occupied(mut sighting) => {
                 let [mut first, mut now] =
                     [&sighting.get().item, item].map(|item| (item.stamped.unwrap_or_default(), item.modified_unix_ms));

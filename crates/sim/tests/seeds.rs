@@ -75,15 +75,32 @@ fn sixty_seeds_pass_in_the_oldest_format_or_across_its_upgrade() {
     assert!(summary.coverage.runs("upgrade: ended amid faults") >= 8, "{}", summary.coverage);
 }
 
+/// Further seeds run for as long as some ending has not come.
 #[test]
 fn sixteen_seeds_of_two_sites_pass_and_end_in_every_way() {
-    let seeds = (300..).filter(|&seed| has_two_sites(seed)).take(16);
-    let summary = run_many(seeds, std::thread::available_parallelism().map_or(2, usize::from).min(4), 3, secs(600));
-    let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for event in ["switched", "promoted with writes unsent", "--overwrite refused", "a fault at the far site"] {
-        assert!(summary.coverage.runs(&format!("sites: {event}")) > 0, "no run had {event:?}:\n{}", summary.coverage);
+    let mut missing = vec![
+        "switched",
+        "promoted with writes unsent",
+        "rejoined with no divergence",
+        "--overwrite refused",
+        "a fault at the far site",
+        "a `recover`",
+        "the target has had a mishap",
+        "a standby promoted",
+        "a standby read between installs",
+    ];
+    let mut seeds = (300..).filter(|&seed| has_two_sites(seed));
+    for count in [16, 8, 8, 8] {
+        let (seeds, threads) = (Vec::from_iter(seeds.by_ref().take(count)), std::thread::available_parallelism());
+        let summary = run_many(seeds.into_iter(), threads.map_or(2, usize::from).min(4), 3, secs(600));
+        let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "{}", failures.join("\n"));
+        missing.retain(|event| summary.coverage.runs(&format!("sites: {event}")) == 0);
+        if missing.is_empty() {
+            return;
+        }
     }
+    panic!("no run had {missing:?}");
 }
 
 #[test]

@@ -213,3 +213,19 @@ fn a_rule_that_is_dated_ahead_and_restored_without_its_serial_expires_what_is_wr
     restored.run(&format!("mirror '' --to http://127.0.0.1:{} --promote", restored.node(1).port)).text();
     assert_the_rule_spares_only(&restored, "tmp/before\n");
 }
+
+#[test]
+fn a_restore_among_other_keys_loses_no_versioning_unsaid_if_a_client_makes_its_bucket_meanwhile() {
+    let ([source], (relay, cluster)) = (sites(), Relay::with_cluster());
+    make_versioned_bucket(&source);
+    put(&cluster, "own", "1");
+    let (node, restore) = (cluster.node(1), format!("restore {}", back_up(&source, "1.tar")));
+    crate::mirror::before_next(&relay, "PUT /v1/registries", move || {
+        assert_eq!(node.s3(Node::OPEN, "PUT", "/docs", &[], b"").status, 200);
+        Verdict::Pass
+    });
+    let ran = cluster.run(&restore);
+    assert!(is_versioned(&cluster) || !ran.ok, "it has succeeded, and the bucket keeps no versions");
+    cluster.run(&restore).text();
+    assert!(is_versioned(&cluster));
+}

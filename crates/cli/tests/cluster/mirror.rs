@@ -2,6 +2,7 @@
 
 mod cuts;
 mod divergence;
+mod drills;
 mod failures;
 mod rules;
 mod switches;

@@ -4,12 +4,17 @@ use crate::{
     backup_changes::{put, remove},
     harness::{Cluster, until},
     http::kv,
+    mirror::Running,
     relay::{Relay, Verdict},
     versions::{destroy, history, lineage},
 };
 use oncekv_types::MAX_VALUE_BYTES;
 use serde_json::json;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{
+    io::{Read, Write},
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 pub fn sites<const N: usize>() -> [Cluster; N] {
     [(); N].map(|()| Cluster::start("--nodes 1"))
@@ -419,4 +424,77 @@ fn a_restored_history_of_drafts_takes_about_the_room_of_its_source_s() {
     let stored = |site: &Cluster| site.run("status --json").json()["stored_bytes"].as_u64().unwrap();
     until("both are counted", || stored(&source) > 0 && stored(&fresh) > 0);
     assert!(stored(&fresh) < 2 * stored(&source), "{} against {}", stored(&fresh), stored(&source));
+}
+
+#[test]
+fn no_sibling_of_a_backup_goes_among_other_keys_once_that_one_s_restore_has_failed() {
+    let ([source], (relay, cluster)) = (sites(), Relay::with_cluster());
+    put(&source, "b", "1");
+    put(&cluster, "own", "1");
+    cluster.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    put(&source, "a b", "2");
+    let tuesday = back_up(&source, "2.tar --since 1.tar");
+    at_each(&relay, "PUT /v1/kv/b", |_| refusal());
+    cluster.run(&format!("restore {tuesday} --overwrite")).fails_with("by the test");
+    relay.set(|_| Verdict::Pass);
+    remove(&source, "a");
+    let sibling = back_up(&source, "3.tar --since 1.tar");
+    cluster.run(&format!("restore {sibling} --overwrite")).fails_with("never finished");
+    cluster.run(&format!("restore {tuesday} {} --overwrite", back_up(&source, "4.tar --since 2.tar"))).text();
+    assert_eq!(history(&cluster.node(1), ""), ["b=2", "own=1"]);
+}
+
+#[test]
+fn a_value_that_is_restored_past_its_expiry_expires_again() {
+    let [source, empty, in_use] = sites();
+    assert!(source.node(1).send("PUT", &kv("a"), &[("oncekv-expires", "3s")], b"1").status < 300);
+    let archive = back_up(&source, "1.tar");
+    put(&in_use, "own", "1");
+    until("it has expired at its source", || source.run("ls a").text().is_empty());
+    for site in [&empty, &in_use, &empty, &in_use] {
+        assert_eq!(site.run(&format!("restore {archive} --json")).json()["keys"], 1);
+        until("it has expired", || site.run("ls a").text().is_empty());
+    }
+}
+
+#[test]
+fn a_large_value_keeps_a_version_that_is_destroyed_while_it_is_saved() {
+    let ((relay, cluster), [fresh]) = (Relay::with_cluster(), sites());
+    let node = cluster.node(1);
+    cluster.run("rule set --all --history").text();
+    let first = node.put("a", "first").replace('"', "");
+    node.put("a", "x".repeat(MAX_VALUE_BYTES + 1));
+    let wanted = lineage(&node, "");
+    let destroy = move || _ = node.send("DELETE", &format!("/v1/kv/a?version={first}"), &[], b"");
+    at_each(&relay, "GET /v1/scan", move |_| Verdict::PauseAfter(1 << 20, Box::new(destroy.clone())));
+    let archive = back_up(&cluster, "1.tar");
+    assert_eq!(lineage(&node, "").len(), 1);
+    fresh.run(&format!("restore {archive} --into file/")).text();
+    fresh.pipe(&std::fs::read(&archive).unwrap(), "restore --into pipe/").text();
+    assert_eq!(["file/", "pipe/"].map(|prefix| lineage(&fresh.node(1), prefix)), [wanted.clone(), wanted]);
+}
+
+#[test]
+fn an_interrupted_restore_says_only_that() {
+    let ([source], (relay, fresh)) = (sites(), Relay::with_cluster());
+    put(&source, "a", "1");
+    let (tell, told) = std::sync::mpsc::channel();
+    at_each(&relay, "POST /v1/copy/write", move |_| {
+        tell.send(()).unwrap_or(());
+        Verdict::Answer(503, json!({ "error": "unavailable", "message": "by the test" }))
+    });
+    // Its last words wait for room, while its threads go on trying.
+    let (mut reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[b' '; 4096]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let line = format!("restore {}", back_up(&source, "1.tar"));
+    let mut restore = Running(fresh.command(&line).stderr(OwnedFd::from(writer)).spawn().unwrap());
+    told.recv().unwrap();
+    restore.signal(rustix::process::Signal::INT);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let mut said = String::new();
+    reader.read_to_string(&mut said).unwrap();
+    assert!(!restore.0.wait().unwrap().success());
+    assert!(said.contains("interrupted") && !said.contains("panicked"), "{}", said.trim());
 }

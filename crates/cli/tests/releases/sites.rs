@@ -50,7 +50,8 @@ fn convert(site: &Site, elsewhere: &[&Rows], command: impl Fn(&str) -> Ran) {
         site.run(This, &format!("backup '' {paths}")).text();
         Chain { paths, rows: before.clone() }.assert_restores();
     }
-    command(if own.is_empty() { "--overwrite" } else { "--overwrite --yes" }).text();
+    let ran = command(if own.is_empty() { "--overwrite" } else { "--overwrite --yes" });
+    assert!(!ran.text().contains("destroyed"), "versions that only make way for their equals count: {}", ran.text());
     assert_eq!(site.cluster.node(1).send("PUT", &kv(OWN_KEY), &[], b"again").json()["error"], "is_copy");
 }
 

@@ -110,6 +110,9 @@ impl World {
                 offers: &target.offers,
             };
             restore.check_harmless();
+            if self.shelf.iter().all(|saved| saved.contents.rules != before.rules) {
+                restore.check_own_rules();
+            }
             if ran.ok {
                 restore.check_complete();
             }
@@ -207,14 +210,22 @@ impl Restore<'_> {
         }
     }
 
+    /// For a site whose rules are not just those of a backup.
+    fn check_own_rules(&self) {
+        for (prefix, rule) in &self.before.rules {
+            assert_eq!(self.after.rules.get(prefix), Some(rule), "the site's own rule of {prefix:?} has changed");
+        }
+    }
+
     /// This holds after exit 0.
     fn check_complete(&self) {
         let Self { source, base, before, after, .. } = self;
-        for (key, _) in source.keys.iter().filter(|(_, all)| all[0].is_current() || all[0].is_marker) {
+        for (key, history) in &source.keys {
             // Changes don't undo what was done to a key that they don't name.
             let is_due = base.is_none_or(|base| base.value(key) != source.value(key));
             let stays = self.has("--keep-existing") && before.current(key).is_some();
-            if is_due && !stays {
+            // One with only kept versions has neither a value nor a delete.
+            if is_due && !stays && (history[0].is_current() || history[0].is_marker) {
                 assert_eq!(after.value(key), source.value(key), "exit 0, but the value of {key:?} differs");
             }
             let is_new = |it: &&Version| !base.is_some_and(|base| base.has(key, it));

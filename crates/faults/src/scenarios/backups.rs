@@ -23,6 +23,8 @@ use std::{
 
 /// A restore among other keys may make new versions, and in this folder the record names a value by its bytes.
 const PREFIX: &str = "faults/both/";
+/// Every other backup goes there, over what the last one has left.
+const STANDBY: &str = "standby/";
 const KEYS: usize = 200;
 const LONGEST_CHAIN: usize = 4;
 
@@ -96,7 +98,8 @@ impl Keeper<'_> {
         let during = began_us..client.record.now_us();
         self.chain.push(path);
         output_of(Command::new(self.binary).arg("check-backup").args(&self.chain))?;
-        let entries = self.restore(&client, &format!("restored/{turn}/"))?;
+        let into = if turn % 2 == 1 { STANDBY.into() } else { format!("restored/{turn}/") };
+        let entries = self.restore(&client, &into)?;
         client.record.say(format_args!("backup {turn}, link {}, restored {} keys", self.chain.len(), entries.len()));
         client.add(
             &during,
@@ -108,12 +111,13 @@ impl Keeper<'_> {
     /// Gives what the chain holds, under the names that it was saved from.
     fn restore(&self, client: &Client, into: &str) -> Result<Vec<Entry>> {
         let mut restore = client.command(self.binary, &["restore", "--prefix", PREFIX, "--into", into]);
-        restore.args(&self.chain);
+        restore.args(&self.chain).args(["--standby", "--overwrite"].iter().filter(|_| into == STANDBY));
         eventually(DEADLINE, || output_of(&mut restore))?;
         let mut entries = eventually(DEADLINE, || client.scan(&ScanPlan::whole(into)).context("a scan failed"))?;
         // This also checks that the content type came back.
         entries.iter().step_by(20).try_for_each(|entry| client.must_get(entry.name()).map(drop))?;
-        client.must_write_all(&Vec::from_iter(entries.iter().map(|entry| Change::delete(entry.name()))))?;
+        let unwanted = entries.iter().filter(|_| into != STANDBY);
+        client.must_write_all(&Vec::from_iter(unwanted.map(|entry| Change::delete(entry.name()))))?;
         client.record.forget(into);
         for entry in &mut entries {
             if let Entry::Item { key, .. } = entry {

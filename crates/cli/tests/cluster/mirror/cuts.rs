@@ -232,6 +232,20 @@ fn a_promotion_does_not_drop_a_first_copy_unasked() {
 }
 
 #[test]
+fn a_promotion_does_not_drop_rows_unasked_that_were_staged_over_30_s_after_the_last_whole_cut() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    save_each(&source, &target, "a", &["first"]);
+    put(&source, "a", "second");
+    source.node(1).put("z", "1".repeat(MAX_VALUE_BYTES + 1));
+    thread::sleep(Duration::from_secs(30));
+    fail_to_copy_a_large_value(&source, (&relay, &target));
+    mirror(&source, &target, "--promote").fails_with("--install-now");
+    assert!(is_locked(&target));
+    assert_eq!(mirror(&source, &target, "--promote --yes").json()["is_whole"], true);
+    assert_eq!(values(&target, ["a", "z"]), ["first", "-"]);
+}
+
+#[test]
 fn a_value_arrives_though_it_is_moved_on_before_each_read() {
     let ((relay, source), [target]) = (Relay::with_cluster(), sites());
     put(&source, "0", "value");

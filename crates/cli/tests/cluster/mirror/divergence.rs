@@ -1,7 +1,10 @@
 //! A target that may have a last copy says so, keeps its data, and waits for `--overwrite`.
 
 use super::*;
-use crate::versions::{destroy, history};
+use crate::{
+    restored_histories::at_each,
+    versions::{destroy, history},
+};
 
 /// What `--overwrite` lists, as it refuses.
 pub fn losses(source: &Cluster, target: &Cluster, options: &str) -> Vec<String> {
@@ -131,6 +134,47 @@ fn what_recover_takes_from_the_source_stays_at_the_target() {
     overwrite(&source, &target);
     put(&source, "b", "after");
     until("the mirror that has waited goes on", || values(&target, ["b"]) == ["after"]);
+}
+
+#[test]
+fn last_copies_outlast_an_expiry_and_a_restore_at_a_recovered_source() {
+    let (source, [target]) = (Cluster::start("--set repair.after=1s"), sites());
+    assert!(source.node(1).send("PUT", &kv("upload"), &[("Oncekv-Expires", "20s")], b"provisional").status < 300);
+    mirror(&source, &target, "--once").text();
+    let _survivor = lose_writes(&source, || {
+        let second = through_second_node(&source);
+        let save = |key, text: &str| source.pipe(text.as_bytes(), &format!("put {key} {second}")).ok;
+        until("they are saved", || save("upload", "for good") && save("doc", "monday"));
+        source.run(&format!("backup '' monday.tar {second}")).text();
+        assert!(save("doc", "tuesday"));
+        mirror(&source, &target, &format!("--once {second}")).text();
+    });
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("the first value has expired", || values(&source, ["upload"]) == ["-"]);
+    source.run("restore monday.tar --prefix doc").text();
+    mirror(&source, &target, "--once").fails_with("`recover`");
+    assert_eq!(values(&target, ["doc", "upload"]), ["tuesday", "for good"]);
+    assert_eq!(losses(&source, &target, ""), ["value doc", "value upload"]);
+}
+
+#[test]
+fn a_part_stages_nothing_from_a_recovered_source_of_which_no_round_gets_a_cut() {
+    let (source, [target]) = (Cluster::start("--set repair.after=1s"), sites());
+    let _survivor = lose_writes(&source, || {
+        let second = through_second_node(&source);
+        until("it is saved", || source.pipe(b"lost", &format!("put a {second}")).ok);
+        mirror(&source, &target, &format!("--once {second}")).text();
+    });
+    put(&source, "a", "later");
+    let relay = Relay::to(source.port);
+    at_each(&relay, "GET /v1/copy/seals", |_| Verdict::Answer(200, "no record".into()));
+    let mut command = source.command(&line(&target, &format!("--endpoint {}", relay.url)));
+    let [out, err] = ["mirror.log", "mirror.err"].map(|name| File::create(source.path(name)).unwrap());
+    let _running = Running(command.stdout(out).stderr(err).spawn().unwrap());
+    until("it has had a few rounds", || source.read("mirror.log").lines().count() > 3);
+    assert_eq!(last_report(&source, "mirror.log")["diverged"], Value::Null, "a round has had a cut");
+    mirror(&source, &target, "--install-now").text();
+    assert_eq!(values(&target, ["a"]), ["lost"]);
 }
 
 #[test]

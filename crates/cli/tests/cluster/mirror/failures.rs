@@ -195,13 +195,15 @@ fn large_values_whose_pieces_recover_takes_from_a_target_or_a_standby_are_copied
     let run = |words: String| source.run(&format!("{words} --json"));
     let (mirror, restore) = (
         |prefix: &str, option: &str| run(format!("mirror {prefix} --to {second} {option}")),
-        |options: &str| run(format!("restore standby.tar --standby --endpoint {second} {options}")),
+        |options: &str| run(format!("restore 1.tar --standby --endpoint {second} {options}")),
     );
     save("filling/", 60);
     mirror("filling/", "--once").text();
     target.until_status("the pieces have several ranges", |status| status["ranges"].as_u64() > Some(7));
     ["mirrored/", "promoted/", "standby/"].into_iter().for_each(|folder| save(folder, 16));
-    source.run("backup standby/ standby.tar").text();
+    source.run("rule set standby/null/").text();
+    save("standby/null/", 8);
+    source.run("backup standby/ 1.tar").text();
     let _nodes = lose_pieces(&target, || {
         ["mirrored/", "promoted/"].into_iter().for_each(|prefix| _ = mirror(prefix, "--once").text());
         restore("").text();
@@ -220,7 +222,18 @@ fn large_values_whose_pieces_recover_takes_from_a_target_or_a_standby_are_copied
     // These become kept versions, which would share the broken values' pieces.
     (0..4).for_each(|number| _ = source.node(1).put(&format!("mirrored/{number}"), "small"));
     mirror("mirrored/", "--once").text();
-    restore("--overwrite --yes").text();
+    // So would these, as they get names that only the third backup's listing has.
+    let keys = String::from_iter((0..8).map(|number| format!(" standby/null/{number}")));
+    let save_under = |rule: &str| {
+        source.run(&format!("rule set standby/null/ {rule}")).text();
+        put(&source, keys.trim(), "small");
+    };
+    save_under("--history");
+    source.run("backup standby/ 2.tar --since 1.tar").text();
+    ["", "--history"].into_iter().for_each(save_under);
+    keys.split_whitespace().for_each(|key| crate::versions::destroy(&source, key, 1));
+    source.run("backup standby/ 3.tar --since 2.tar").text();
+    restore("2.tar 3.tar --overwrite --yes").text();
     let says_whole = mirror("promoted/", "--promote").json()["is_whole"] == true;
     assert_eq!((["mirrored/", "standby/"].map(is_whole), says_whole), ([true; 2], false));
     assert_eq!(mirror("mirrored/", "--once").json()["sent_bytes"], 0);

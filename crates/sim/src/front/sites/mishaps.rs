@@ -70,8 +70,11 @@ impl Operator {
             let had = list_all(folders, &pair.target).await;
             tracing::info!("sites: {mishap:?}");
             client.run_far_site(strike).await;
-            if mishap == Mishap::Recovery && has_broken_value(&pair.target).await {
-                client.hit("sites: the target has lost pieces");
+            if mishap == Mishap::Recovery {
+                client.hit("sites: a `recover`");
+                if has_broken_value(&pair.target).await {
+                    client.hit("sites: the target has lost pieces");
+                }
             }
             if mishap == Mishap::InstallNow {
                 let installed = pair.command("mirror --install-now", async |_| install_now(&pair.target_site()).await);

@@ -82,6 +82,12 @@ pub(super) fn values(rows: &[Rows]) -> BTreeSet<(&str, &str, u64)> {
     rows.iter().flat_map(Rows::values).flatten().filter_map(value).collect()
 }
 
+/// Each value's key, and the name that it keeps as it is kept, or brought back.
+fn ids(rows: &[Rows]) -> BTreeSet<(&str, &str)> {
+    let values = rows.iter().flat_map(Rows::values).flatten().filter(|row| row["checksum"].is_u64());
+    values.filter_map(|row| Some((row["key"].as_str()?, row["id"].as_str()?.trim_start_matches("null:")))).collect()
+}
+
 impl Operator {
     async fn mirror_until(&mut self, ending: Ending) {
         let Self { pair, folders, has_expiries } = self;
@@ -170,11 +176,10 @@ impl Operator {
         let own = Vec::from_iter(values(&had).into_iter().filter(|&(key, _, checksum)| !is_elsewhere(key, checksum)));
         match pair.catch_up().await {
             Ok(_) => {
-                let rows = |all: &[Rows]| Vec::from_iter(all.iter().flat_map(Rows::values).flatten().cloned());
-                let (left, still_wanted) = (rows(&had), rows(&wanted));
-                let has_come_back =
-                    |row: &Value| row["checksum"].is_u64() && still_wanted.contains(row) && !left.contains(row);
-                let back = Vec::from_iter(rows(&promoted).into_iter().filter(has_come_back));
+                let (left, still_wanted) = (ids(&had), ids(&wanted));
+                let back = Vec::from_iter(
+                    ids(&promoted).into_iter().filter(|it| still_wanted.contains(it) && !left.contains(it)),
+                );
                 assert!(
                     own.is_empty() && back.is_empty(),
                     "erased unasked: a target has followed, and lost {own:?}, or got {back:?} back"
@@ -182,7 +187,8 @@ impl Operator {
                 return client.hit("sites: rejoined with no divergence");
             }
             Err(Error::Diverged(why)) => {
-                assert!(!is_drill || is_written || *has_expiries, "false divergence: {why}");
+                let has_changed = if is_drill { is_written } else { is_behind };
+                assert!(has_changed || *has_expiries, "false divergence: {why}");
             }
             Err(error) => panic!("false divergence: {error}"),
         }
