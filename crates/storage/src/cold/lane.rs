@@ -82,7 +82,7 @@ impl Cursor {
             }
             Self::Keys { next, is_wanted } => {
                 let (mut blobs, mut bytes) = (Vec::new(), 0);
-                for (seen, row) in view.items(&Span { start: next, end: Key::END }).enumerate() {
+                for (seen, row) in view.items(&Span::stored().from(&next)).enumerate() {
                     let (key, record) = row?;
                     if seen == KEYS_IN_A_STEP || blobs.len() >= BLOBS_IN_A_STEP || bytes >= limit_bytes {
                         return Ok((Some(Self::Keys { next: key, is_wanted }), blobs));
