@@ -55,6 +55,10 @@ impl Shape {
                 (cold.sweep_above_percent, cold.sweep_to_percent) = (percent, percent / 2);
             }
         }
+        // Fewer still fill their drives. It takes no draw, and so shifts no others.
+        if cold.max_file_bytes > cold.step_bytes * 2 {
+            cold.refill_below_percent = 100;
+        }
     }
 }
 
@@ -259,6 +263,8 @@ impl Cluster {
             DriveJob::Read { .. } if is_for_client => "drive: read for a client",
             DriveJob::Read { .. } => "drive: read",
             DriveJob::Append(_) => "drive: append",
+            DriveJob::Refill { runs, .. } if runs.is_empty() => "drive: lengthen a file",
+            DriveJob::Refill { .. } => "drive: refill",
             DriveJob::Remove(_) => "drive: remove a file",
             DriveJob::Zero(_) => "drive: zero",
             DriveJob::List => "drive: list",
@@ -310,7 +316,7 @@ impl Cluster {
                 let is_new = offset_bytes > 0 || media.cold_files_made.insert(name);
                 assert!(is_new || may_forget, "number used again: n{node} makes {file} a second time");
             }
-            DriveJob::Remove(_) | DriveJob::Zero(_) => {
+            DriveJob::Remove(_) | DriveJob::Zero(_) | DriveJob::Refill { .. } => {
                 let is_salvaging = machine.process.as_ref().is_some_and(|it| it.node.may_have_unlisted_values());
                 assert!(!is_salvaging, "last copy at risk: n{node} asks for {job:?}, though its index has lost rows");
             }

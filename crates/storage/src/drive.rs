@@ -7,7 +7,7 @@
 
 use crate::disk::{FileId, Region, Run, SegmentId, SegmentKind};
 use minicbor::{CborLen, Decode, Encode};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 /// A path that the disk watches.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,7 +47,7 @@ pub struct Mount {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MountId(pub u64);
 
-/// What makes a folder a drive. An operator writes the first, and the store all others.
+/// What makes a folder a drive. An operator writes it blank, and the store adds the owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Label {
     /// Random, and new each time that an operator labels it.
@@ -55,15 +55,12 @@ pub struct Label {
     pub id: u64,
     #[n(1)]
     pub owner: Option<Owner>,
-    /// How many purges have begun to zero blocks on it.
-    #[n(2)]
-    pub purges: u64,
 }
 
 impl Label {
     /// The first node that lists it takes it.
     pub fn blank(id: u64) -> Self {
-        Self { id, owner: None, purges: 0 }
+        Self { id, owner: None }
     }
 }
 
@@ -95,6 +92,9 @@ pub enum DriveJob {
     /// folder too. The file's length must show what has been written, so no space is reserved within it. After a failure,
     /// which may be `Full`, the file is never appended to again.
     Append(Run),
+    /// Writes the runs over dead blocks of a cold file that is at least `lengths.start` long. Then it adds zeros, if the
+    /// file is shorter than `lengths.end`, and syncs it. Adding them changes no byte that the file has by then. It may fail as `Full`.
+    Refill { file: FileId, runs: Vec<Run>, lengths: Range<u64> },
     /// Durably. A file that is gone already is no failure.
     Remove(FileId),
     /// Has the regions read as zeros, durably. Their files keep their lengths.

@@ -54,7 +54,7 @@ pub enum ColdTask {
     /// The stages of a move to a drive.
     Find(Finder),
     ReadToMove(Finder),
-    Append(DriveNumber),
+    Write(DriveNumber),
     /// Any other change to a drive, or its listing.
     Errand(DriveNumber),
     FindLost,

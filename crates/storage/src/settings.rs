@@ -76,6 +76,9 @@ pub struct ColdSettings {
     pub step_bytes: u64,
     /// A file takes a 64th of its drive, up to this.
     pub max_file_bytes: u64,
+    /// With less of the drives free, new blobs take dead ones' blocks. At 0 survivors are copied instead. That keeps files in
+    /// key order and suits shingled disks, but writes each blob 2.5 times. See `journal/drives.md`.
+    pub refill_below_percent: u64,
     /// The scrub reads all of a drive in this time.
     pub scrub_period: Duration,
     /// The pause before work that has failed, or found nothing to do, is tried again.
@@ -123,6 +126,7 @@ impl Settings {
                 slow_copies_above_percent: 85,
                 step_bytes: (capacity_bytes / 16).min(16 * MIB),
                 max_file_bytes: GIB,
+                refill_below_percent: 5,
                 scrub_period: Duration::from_secs(30 * 24 * 3600),
                 rest: Duration::from_secs(1),
             },

@@ -85,7 +85,7 @@ fn append_block(count: u32, offset: usize) -> DriveJob {
 }
 
 #[test]
-fn gets_and_scans_read_what_was_appended_and_nothing_that_was_zeroed() {
+fn gets_and_scans_read_what_was_written_last() {
     let (rig, mut random, mut files) = (Rig::new(), StdRng::seed_from_u64(1), [Vec::new(), Vec::new()]);
     let (mount, mut scanned) = (rig.mount(0), [0; 2]);
     for _ in 0..600 {
@@ -108,6 +108,15 @@ fn gets_and_scans_read_what_was_appended_and_nothing_that_was_zeroed() {
             0 => {
                 rig.run(mount, DriveJob::Zero(vec![next])).unwrap();
                 model[start..][..len].fill(0);
+            }
+            1 => {
+                let (bytes, end) = (noise(&mut random, 1..len), model.len());
+                model[start..][..len].fill(0);
+                model[start..][..bytes.len()].copy_from_slice(&bytes);
+                model.resize(end + BLOCK, 0);
+                let (runs, lengths) =
+                    (vec![Run { region: next, parts: vec![(0, bytes)] }], end as u64..model.len() as u64);
+                rig.run(mount, DriveJob::Refill { file: next.file, runs, lengths }).unwrap();
             }
             kind => {
                 let purpose = if kind < 5 { Purpose::Get } else { Purpose::Scan };

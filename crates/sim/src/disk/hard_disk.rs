@@ -47,6 +47,18 @@ impl HardDisk {
                     return Done::Failed(DiskError::Full);
                 }
             }
+            DriveJob::Refill { file, lengths, .. } if self.len_bytes(*file) < Some(lengths.start) => {
+                return Done::Failed(DiskError::Away("the file is short".into()));
+            }
+            DriveJob::Refill { file, runs, lengths } => {
+                runs.iter().for_each(|run| self.write(run, usize::MAX));
+                let more_bytes = lengths.end.saturating_sub(self.len_bytes(*file).expect("it is long enough"));
+                if more_bytes > room_bytes.saturating_sub(self.used_bytes()) {
+                    return Done::Failed(DiskError::Full);
+                }
+                let blocks = &mut self.files.get_mut(file).expect("it is long enough").blocks;
+                blocks.resize(blocks.len() + more_bytes as usize / BLOCK, Some(Bytes::new()));
+            }
             DriveJob::Remove(file) => _ = self.files.remove(file),
             DriveJob::Zero(regions) => regions.iter().for_each(|region| self.zero(region)),
             DriveJob::List => {
@@ -70,6 +82,11 @@ impl HardDisk {
                 self.write(run, dice.within(0..=blocks.len()));
                 let written = self.files.get_mut(&run.region.file).into_iter().flat_map(|file| &mut file.blocks);
                 written.skip(blocks.start).filter(|_| dice.chance(30)).for_each(|block| *block = Some(Bytes::new()));
+            }
+            DriveJob::Refill { file, runs, lengths } if dice.chance(60) => {
+                let runs = runs.iter().filter(|_| dice.chance(50)).cloned().collect();
+                let lengths = lengths.start..dice.pick(&[lengths.start, lengths.end]);
+                self.perform(&DriveJob::Refill { file: *file, runs, lengths }, u64::MAX);
             }
             DriveJob::Zero(regions) => regions.iter().filter(|_| dice.chance(50)).for_each(|region| self.zero(region)),
             job => drop(self.perform(job, u64::MAX)),

@@ -11,7 +11,7 @@ use crate::{
     owners,
 };
 use oncekv_types::{Key, Span};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// Keys that follow each other.
 #[derive(Default)]
@@ -53,22 +53,34 @@ pub struct Tenants {
     /// Until a search has listed its extents.
     unlisted: Option<SegmentView>,
     left: VecDeque<Live>,
+    /// Their keys no longer had them. They have died since the listing, or passed to other keys.
+    missed: BTreeSet<Extent>,
     pub has_damage: bool,
 }
 
 impl Tenants {
     pub fn new(index: &Index, id: SegmentId, in_key_order: bool) -> Self {
-        Self { id, in_key_order, unlisted: Some(index.segment(id)), left: VecDeque::new(), has_damage: false }
+        let (left, missed) = Default::default();
+        Self { id, in_key_order, unlisted: Some(index.segment(id)), left, missed, has_damage: false }
     }
 
     pub fn has_more(&self) -> bool {
-        self.unlisted.is_some() || !self.left.is_empty()
+        self.unlisted.is_some() || !self.left.is_empty() || !self.missed.is_empty()
+    }
+
+    /// Call it before each step that must miss no blob. At the end, it looks again for those that have changed keys.
+    pub fn list_missed(&mut self, index: &Index) {
+        if self.left.is_empty() && !self.missed.is_empty() {
+            self.unlisted = Some(index.segment(self.id));
+        }
     }
 
     /// Runs off the loop.
     pub fn next_blobs(&mut self, view: &View, limit_bytes: u64) -> Result<Vec<Located>> {
+        let is_current = self.unlisted.is_some();
         if let Some(segment) = self.unlisted.take() {
-            let mut extents = segment.live_extents()?;
+            let (mut extents, missed) = (segment.live_extents()?, std::mem::take(&mut self.missed));
+            extents.retain(|(extent, _)| missed.is_empty() || missed.contains(extent));
             if self.in_key_order {
                 extents.sort_by(|(_, a), (_, b)| a.cmp(b));
             }
@@ -82,7 +94,10 @@ impl Tenants {
         while bytes < limit_bytes
             && let Some((extent, key)) = self.left.pop_front_if(is_near)
         {
-            let Some(blob) = tenant(view, extent, &key)? else { continue };
+            let Some(blob) = tenant(view, extent, &key)? else {
+                self.missed.extend((!is_current).then_some(extent));
+                continue;
+            };
             if blob.slot.damaged {
                 self.has_damage = true;
             } else if first_extent_in(self.id, &blob) == extent {

@@ -2,22 +2,27 @@
 //!
 //! Each time that it is mounted its files are listed and compared with the accounts. Until then it is away.
 
-use super::{Context, Origin, purge::Purge};
+use super::{
+    Context,
+    purge::Purge,
+    refill::{Refill, survey},
+    write::Write,
+};
 use crate::{
     ColdSettings, Result,
-    disk::{BLOCK_BYTES, Done, DriveJob, FileId, FileInfo, Job, Label, Mount, MountId, Owner, SegmentId},
+    disk::{BLOCK_BYTES, DiskError, Done, DriveJob, FileId, FileInfo, Job, Label, Mount, Output, Owner, SegmentId},
     drive::FILES_ON_A_DRIVE,
     jobs::{ColdTask, Task},
-    model::{Extent, KnownDrive, Located, Place, Site, padded},
-    space::{ColdFiles, Segments, State, runs},
+    model::{BLOCK, KnownDrive, padded},
+    space::{ColdFiles, Holes, Segments, State},
 };
-use oncekv_types::{DriveProblem, DriveState, Moment, Value};
-use smallvec::smallvec;
-use std::{collections::BTreeMap, time::Duration};
+use oncekv_types::{DriveProblem, DriveState, Moment};
+use std::{cmp::Ordering, collections::BTreeMap, time::Duration};
 
 /// A checkpoint sets so many files' counts aside. A start skips them, so a late write finds no file of its name.
 const FILES_AHEAD: u32 = 4;
 
+const MOST_ERRORS_IN_A_PURGE: u64 = 4;
 const LONGEST_START: Duration = Duration::from_secs(10);
 
 /// What may be removed from the drives.
@@ -35,18 +40,14 @@ pub enum Removal {
     All,
 }
 
-/// Its jobs other than reads and appends. One runs at a time.
+/// Its jobs other than reads, and writes of blobs. One runs at a time.
 pub(super) enum Errand {
     Label(Label),
     List,
     Remove(FileId),
-    Purge,
-}
-
-struct Append {
-    origin: Origin,
-    extent: Extent,
-    blobs: Vec<(Located, Extent)>,
+    /// For its purge if it has one, and else for its refill.
+    Survey(SegmentId, Output<Result<Holes>>),
+    Zero(SegmentId),
 }
 
 pub struct Account {
@@ -57,17 +58,21 @@ pub struct Account {
     /// Its files have been compared since it was mounted.
     is_compared: bool,
     pub(super) needs_listing: bool,
-    /// It has been purged of blobs that this flash may still point at. The scrub finds which.
-    pub(super) is_doubted: bool,
+    /// It rises whenever what was known of its files is put in doubt.
+    pub(super) listings: u64,
+    /// Those files, with their lengths.
+    pub(super) doubted: BTreeMap<SegmentId, u32>,
     /// It is only read, since a copy of this folder would find the drives of the original at their old paths.
     pub(super) is_leaving: bool,
     /// While it has no mount.
     pub(super) problem: DriveProblem,
     pub(super) away_since: Moment,
-    rests_until: Moment,
-    errand: Option<(MountId, Errand)>,
-    append: Option<Append>,
-    /// The files that are being filled, by [`Origin`]. Blobs that have outlived one file are likely to outlive the next.
+    pub(super) rests_until: Moment,
+    /// With `listings` as it began.
+    errand: Option<(u64, Errand)>,
+    pub(super) write: Option<Write>,
+    pub(super) refill: Option<Refill>,
+    /// The files that are being filled, by [`Origin`](super::Origin). Blobs that have outlived one file are likely to outlive the next.
     pub(super) open: [Option<SegmentId>; 2],
     /// Files that no account lists, with their lengths.
     pub(super) unknown: BTreeMap<FileId, u64>,
@@ -75,7 +80,8 @@ pub struct Account {
     /// Once one may go they all do, so that the drive gets its share of the writes.
     drops_unknown: bool,
     pub(super) purge: Option<Purge>,
-    pub(super) erasing_steps: u64,
+    pub(super) purge_steps: u64,
+    pub(super) errors_before_purge: u64,
     pub(super) written_bytes_total: u64,
     pub(super) errors_total: u64,
 }
@@ -88,19 +94,22 @@ impl Account {
             mount: None,
             is_compared: false,
             needs_listing: false,
-            is_doubted: false,
+            listings: 0,
+            doubted: BTreeMap::new(),
             is_leaving: false,
             problem: DriveProblem::Starting,
             away_since: now,
             rests_until: now,
             errand: None,
-            append: None,
+            write: None,
+            refill: None,
             open: [None; 2],
             unknown: BTreeMap::new(),
             unknown_bytes: 0,
             drops_unknown: false,
             purge: None,
-            erasing_steps: 0,
+            purge_steps: 0,
+            errors_before_purge: 0,
             written_bytes_total: 0,
             errors_total: 0,
         }
@@ -128,7 +137,7 @@ impl Account {
     }
 
     pub fn has_jobs(&self) -> bool {
-        self.errand.is_some() || self.append.is_some()
+        self.errand.is_some() || self.write.is_some()
     }
 
     pub fn set_mount(&mut self, mount: Option<Mount>, now: Moment) {
@@ -137,20 +146,31 @@ impl Account {
                 tracing::warn!(path = self.known.path, "a drive is away; its values are read from peers");
                 self.away_since = now;
             }
-            (self.needs_listing, self.open, self.rests_until) = (true, [None; 2], now);
+            self.rests_until = now;
+            self.list_again();
         }
         self.mount = mount;
     }
 
+    /// Nothing is written to it until then.
+    pub(super) fn list_again(&mut self) {
+        (self.needs_listing, self.listings, self.open, self.refill) = (true, self.listings + 1, [None; 2], None);
+    }
+
+    /// Nothing more is written to the file.
+    pub(super) fn close(&mut self, id: SegmentId) {
+        self.open.iter_mut().for_each(|open| _ = open.take_if(|open| *open == id));
+        self.refill.take_if(|refill| refill.id == id);
+    }
+
     pub fn used_bytes(&self, files: &ColdFiles) -> u64 {
-        let appending_bytes = self.append.as_ref().map_or(0, |append| append.extent.len_bytes);
-        files.totals(self.known.number).backed as u64 + self.unknown_bytes + u64::from(appending_bytes)
+        let growing_bytes = self.write.as_ref().map_or(0, |write| write.lengths.1 - write.lengths.0);
+        files.totals(self.known.number).backed as u64 + self.unknown_bytes + u64::from(growing_bytes)
     }
 
     /// With what is on its way to it.
     pub fn live_bytes(&self, files: &ColdFiles) -> u64 {
-        let appending_bytes = self.append.as_ref().map_or(0, |append| append.extent.len_bytes);
-        files.totals(self.known.number).live as u64 + u64::from(appending_bytes)
+        files.totals(self.known.number).live as u64 + self.write.as_ref().map_or(0, |write| write.blob_bytes)
     }
 
     /// What goes without any copying.
@@ -181,57 +201,20 @@ impl Account {
         self.known.capacity_bytes.saturating_sub(self.used_bytes(files) + self.unit_bytes(settings) / 16)
     }
 
-    pub fn can_append(&self, now: Moment) -> bool {
-        let has_count = self.saved.as_ref().is_some_and(|saved| self.known.next_file < saved.next_file);
-        self.takes_blobs() && has_count && self.append.is_none() && !self.needs_listing && now >= self.rests_until
-    }
-
-    /// Writes the blobs side by side. [`Account::can_append`] must hold.
-    pub fn append(&mut self, origin: Origin, blobs: Vec<(Located, Value)>, cx: &mut Context) {
-        let (settings, number) = (&cx.settings.cold, self.known.number);
-        let full_bytes = self.unit_bytes(settings).min(settings.max_file_bytes).saturating_sub(settings.step_bytes / 2);
-        let open = self.open[origin as usize].and_then(|id| Some((id, cx.space.cold.get(id)?.size)));
-        let (segment, start) = open.filter(|&(_, size)| u64::from(size) < full_bytes).unwrap_or_else(|| {
-            self.known.next_file += 1;
-            (SegmentId::cold(number, self.known.next_file - 1), 0)
-        });
-        self.open[origin as usize] = Some(segment);
-        let mut end = start;
-        let places = Vec::from_iter(blobs.iter().map(|(_, value)| {
-            let extent = Extent { segment, offset_bytes: end, len_bytes: padded(value.size_bytes() as u32) };
-            end = extent.end_bytes();
-            smallvec![extent]
-        }));
-        let [run] = runs(blobs.iter().map(|(_, value)| value.bytes()).zip(&places)).try_into().expect("they adjoin");
-        let job = Job::OnDrive(self.mount.expect("it is up").id, DriveJob::Append(run));
-        cx.jobs.start(job, Task::Cold(ColdTask::Append(number)));
-        let blobs = blobs.into_iter().zip(places).map(|((blob, _), place)| (blob, place[0])).collect();
-        self.append = Some(Append { origin, extent: Extent::between(segment, start, end), blobs });
-    }
-
-    /// Returns the blobs, each with its synced copy unless the job has failed. Those are busy.
-    pub fn on_append(&mut self, done: Done, cx: &mut Context) -> (Origin, Vec<(Located, Option<Place>)>) {
-        let Append { origin, extent, blobs } = self.append.take().expect("one was started");
-        if let Err(error) = done.into_result() {
-            // Any part of it may have been written.
-            (self.open, self.needs_listing) = ([None; 2], true);
-            self.on_failure(&error, cx);
-            return (origin, blobs.into_iter().map(|(blob, _)| (blob, None)).collect());
-        }
-        self.written_bytes_total += u64::from(extent.len_bytes);
-        self.mount.iter_mut().for_each(|it| it.free_bytes = it.free_bytes.saturating_sub(extent.len_bytes.into()));
-        let files = cx.space.cold.on_mut(self.known.number);
-        files.lengthen(extent.segment, extent.end_bytes());
-        let copy = |(blob, extent)| {
-            files.hold(extent);
-            (blob, Some(Place(Site::Extents(smallvec![extent]))))
-        };
-        (origin, blobs.into_iter().map(copy).collect())
-    }
-
-    fn on_failure(&mut self, error: &crate::disk::DiskError, cx: &Context) {
+    fn on_failure(&mut self, error: &DiskError, cx: &Context) {
         tracing::warn!(path = self.known.path, %error, "a job on a drive has failed");
         (self.errors_total, self.rests_until) = (self.errors_total + 1, cx.now + cx.settings.cold.rest);
+    }
+
+    /// Any part of it may have landed, or may yet.
+    pub(super) fn on_failed_change(&mut self, id: SegmentId, error: &DiskError, cx: &mut Context) {
+        self.on_failure(error, cx);
+        let files = cx.space.cold.on_mut(self.known.number);
+        if files.get(id).is_some() {
+            files.seal(id);
+            files.set_clean(id, false);
+        }
+        self.list_again();
     }
 
     /// Begins its next errand, if it has one.
@@ -246,63 +229,98 @@ impl Account {
             self.known.is_ahead = false;
         }
         self.drops_unknown |= removal >= Removal::Unknown && !self.known.is_ahead;
-        // A label follows the checkpoint. Or a crash would leave a drive that looks foreign, or purged by another.
-        let (owner, purges) = (Owner { folder, number: self.known.number }, self.saved.as_ref().map(|it| it.purges));
-        let label = Label { owner: Some(owner), purges: mount.label.purges.max(purges.unwrap_or(0)), ..mount.label };
-        let set_label = self.saved.is_some().then_some((Errand::Label(label), DriveJob::SetLabel(label)));
-        let errand = if label.owner != mount.label.owner && !self.is_leaving {
-            set_label
+        self.refill.take_if(|_| removal == Removal::Nothing || self.is_leaving);
+        let label = Label { owner: Some(Owner { folder, number: self.known.number }), ..mount.label };
+        let errand = if label != mount.label && !self.is_leaving {
+            // It follows the checkpoint, or a crash would leave a drive that looks foreign.
+            self.saved.is_some().then_some((Errand::Label(label), Some(DriveJob::SetLabel(label))))
         } else if self.needs_listing {
-            self.append.is_none().then_some((Errand::List, DriveJob::List))
+            self.write.is_none().then_some((Errand::List, Some(DriveJob::List)))
         } else if self.is_leaving || removal == Removal::Nothing {
             None
         } else if let Some(file) = self.next_to_remove(&cx.space.cold) {
-            self.open.iter_mut().for_each(|open| _ = open.take_if(|id| FileId::Segment(*id) == file));
-            Some((Errand::Remove(file), DriveJob::Remove(file)))
-        } else if label != mount.label {
-            set_label
+            file.segment().into_iter().for_each(|id| self.close(id));
+            Some((Errand::Remove(file), Some(DriveJob::Remove(file))))
+        } else if let Some(id) = self.refill.as_ref().filter(|it| !it.is_surveyed()).map(|it| it.id) {
+            Some((Errand::Survey(id, survey(id, cx)), None))
         } else {
-            self.errand = self.go_on_purging(mount, cx).then_some((mount.id, Errand::Purge));
-            None
+            self.go_on_purging(cx)
         };
         if let Some((errand, job)) = errand {
-            cx.jobs.start(Job::OnDrive(mount.id, job), Task::Cold(ColdTask::Errand(self.known.number)));
-            self.errand = Some((mount.id, errand));
+            let task = Task::Cold(ColdTask::Errand(self.known.number));
+            job.into_iter().for_each(|job| _ = cx.jobs.start(Job::OnDrive(mount.id, job), task));
+            self.errand = Some((self.listings, errand));
         }
     }
 
+    /// Whether the file's dead blocks may take blobs from now on.
+    pub(super) fn can_refill(&self, id: SegmentId, files: &ColdFiles) -> bool {
+        let is_sound = files.get(id).is_some_and(|file| file.state == State::Retired && !file.is_sealed);
+        is_sound && self.purge.is_none() && !self.is_leaving
+    }
+
+    pub(super) fn is_writing_to(&self, id: SegmentId) -> bool {
+        self.write.as_ref().is_some_and(|write| write.file == id)
+    }
+
+    /// Whether it has no errand, and so no view of its files that is about to change.
+    pub(super) fn is_settled(&self) -> bool {
+        self.errand.is_none() && !self.needs_listing
+    }
+
     fn next_to_remove(&self, files: &ColdFiles) -> Option<FileId> {
-        let is_appended_to = |id: &SegmentId| self.append.as_ref().is_some_and(|it| it.extent.segment == *id);
-        let emptied = files.on(self.known.number).and_then(Segments::emptied).filter(|id| !is_appended_to(id));
+        let emptied = files.on(self.known.number).and_then(Segments::emptied).filter(|&id| !self.is_writing_to(id));
         let unknown = self.unknown.keys().next().copied().filter(|_| self.drops_unknown);
         emptied.map(FileId::Segment).or(unknown).filter(|_| !self.known.is_ahead)
     }
 
     /// Returns whether blobs have become unreadable that were not. It fails only if the index can't be read.
     pub fn on_errand(&mut self, done: Done, cx: &mut Context) -> Result<bool> {
-        let (mount_id, errand) = self.errand.take().expect("one was started");
-        if let Done::Failed(error) = &done {
-            self.on_failure(error, cx);
-        } else if matches!(errand, Errand::Purge | Errand::Remove(_)) {
-            self.erasing_steps += 1;
+        let (listings, errand) = self.errand.take().expect("one was started");
+        match (errand, done) {
+            (Errand::Survey(..), Done::Failed(error)) => return Err(error),
+            (Errand::Zero(id), Done::Failed(error)) => self.on_failed_change(id, &error, cx),
+            (_, Done::Failed(error)) => self.on_failure(&error, cx),
+            // The next listing shows what it has done.
+            _ if listings != self.listings => {}
+            (Errand::Label(label), _) => self.mount.iter_mut().for_each(|mount| mount.label = label),
+            (Errand::List, Done::Listed(listed)) => return Ok(self.compare(listed, cx)),
+            (Errand::List, done) => panic!("a listing ended as {done:?}"),
+            (Errand::Remove(file), _) => self.on_removed(file, cx),
+            (Errand::Survey(id, holes), _) => match (&mut self.purge, &mut self.refill) {
+                (Some(purge), _) => purge.on_survey(holes.take()?),
+                (_, Some(refill)) if refill.id == id => {
+                    let file = *cx.space.cold.get(id).expect("only an errand removes it");
+                    refill.on_survey(&holes.take()?, file.backed);
+                    // Its dead blocks are mostly at its end.
+                    if refill.free_bytes() < u64::from(file.backed.saturating_sub(file.live + file.busy)) / 2 {
+                        cx.space.cold.on_mut(self.known.number).seal(id);
+                        self.refill = None;
+                    }
+                }
+                _ => {}
+            },
+            (Errand::Zero(_), _) => {}
         }
-        let mount = self.mount.as_mut().filter(|mount| mount.id == mount_id);
-        match (errand, done, mount) {
-            (Errand::Purge, done, _) => self.on_purge_step(done)?,
-            (_, Done::Failed(_), _) | (_, _, None) => {}
-            (Errand::Label(label), _, Some(mount)) => mount.label = label,
-            (Errand::List, Done::Listed(listed), _) => return Ok(self.compare(listed, cx)),
-            (Errand::List, done, _) => panic!("a listing ended as {done:?}"),
-            (Errand::Remove(file), _, Some(mount)) => {
-                let files = cx.space.cold.on_mut(self.known.number);
-                let known = file.segment().and_then(|id| Some((id, files.get(id)?.backed)));
-                known.into_iter().for_each(|(id, _)| files.remove(id));
-                let unknown_bytes = self.unknown.remove(&file).unwrap_or(0);
-                self.unknown_bytes -= unknown_bytes;
-                mount.free_bytes += unknown_bytes + known.map_or(0, |(_, backed)| u64::from(backed));
-            }
-        }
+        self.note_step();
         Ok(false)
+    }
+
+    /// A purge that has to begin again and again is getting nowhere.
+    pub(super) fn note_step(&mut self) {
+        self.purge_steps += u64::from(self.errors_total < self.errors_before_purge + MOST_ERRORS_IN_A_PURGE);
+    }
+
+    fn on_removed(&mut self, file: FileId, cx: &mut Context) {
+        let files = cx.space.cold.on_mut(self.known.number);
+        let mut bytes = self.unknown.remove(&file).unwrap_or(0);
+        self.unknown_bytes -= bytes;
+        if let Some(id) = file.segment().filter(|&id| files.get(id).is_some()) {
+            bytes += u64::from(files[id].backed);
+            files.remove(id);
+            self.doubted.remove(&id);
+        }
+        self.mount.iter_mut().for_each(|mount| mount.free_bytes += bytes);
     }
 
     /// Returns whether any file has gone.
@@ -315,10 +333,24 @@ impl Account {
             self.known.is_ahead |= !is_own || id.count() >= self.known.next_file;
             self.known.next_file = self.known.next_file.max(if is_own { id.count() + 1 } else { 0 });
         }
+        if self.purge.is_some() {
+            self.end_purge(&mut cx.space.cold);
+            self.purge = Some(Purge::default());
+        }
+        self.doubted.clear();
         let (files, mut gone) = (cx.space.cold.on_mut(number), 0);
         for (id, file) in Vec::from_iter(files.iter().map(|(id, file)| (id, *file))) {
             let len_bytes = lengths.remove(&FileId::Segment(id)).unwrap_or(0).min(1 << 31) as u32;
-            let state = if len_bytes < file.size { State::Gone } else { State::Retired };
+            let whole_bytes = len_bytes / BLOCK * BLOCK;
+            let state = match whole_bytes.cmp(&file.size) {
+                Ordering::Less => State::Gone,
+                Ordering::Equal => State::Retired,
+                Ordering::Greater => State::Doubted,
+            };
+            if state == State::Doubted {
+                self.doubted.insert(id, whole_bytes);
+                files.seal(id);
+            }
             gone += u64::from(state == State::Gone && file.live > 0);
             files.set_state(id, state);
             files.set_backed(id, padded(len_bytes));
@@ -329,15 +361,13 @@ impl Account {
         lengths.values_mut().for_each(|bytes| *bytes = bytes.next_multiple_of(BLOCK_BYTES));
         (self.unknown_bytes, self.unknown) = (lengths.values().sum(), lengths);
         self.drops_unknown = false;
+        self.known.is_ahead |= is_new_mount && self.doubted.len() > FILES_AHEAD as usize;
         if is_new_mount {
             let (path, unknown) = (&self.known.path, self.unknown.len());
             tracing::info!(path, unknown, "a drive is up");
             if gone > 0 {
                 tracing::error!(path, files = gone, "a drive lacks files, whose values will be repaired from peers");
             }
-            self.is_doubted = self.mount.is_some_and(|mount| mount.label.purges > self.known.purges);
-            self.known.scrub_from *= u32::from(!self.is_doubted);
-            self.purge.iter_mut().for_each(|purge| *purge = Purge::default());
         }
         (self.is_compared, self.needs_listing, self.known.is_lost) = (true, false, false);
         self.note_capacity(&cx.space.cold);

@@ -20,6 +20,9 @@ use std::{
     time::Duration,
 };
 
+/// With less of the drives free, their dead space is needed.
+pub const SHORT_PERCENT: u64 = 5;
+
 /// What the cluster has decided.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DrivePolicy {
@@ -46,6 +49,8 @@ pub struct DriveRoom {
     pub drives: u64,
     pub free_bytes: u64,
     vacant_bytes: u64,
+    /// Whether any is refilling a file.
+    has_holes: bool,
     /// What live blobs may still fill.
     pub spare_bytes: i64,
     /// One of each drive's.
@@ -53,8 +58,13 @@ pub struct DriveRoom {
 }
 
 impl DriveRoom {
-    /// For blobs that they don't have yet. Enough stays free to copy a file of each drive.
+    /// For blobs that they don't have yet.
     pub fn for_new_bytes(&self) -> u64 {
+        if self.has_holes { self.spare_bytes.max(0) as u64 } else { self.appendable_bytes() }
+    }
+
+    /// The same, without their dead blocks. Enough stays free to copy a file of each drive.
+    pub fn appendable_bytes(&self) -> u64 {
         self.free_bytes.saturating_sub(self.unit_bytes / 2 * 3).min(self.spare_bytes.max(0) as u64)
     }
 
@@ -63,14 +73,18 @@ impl DriveRoom {
         self.spare_bytes > 0 && self.free_bytes < self.unit_bytes * 2
     }
 
-    /// Whether under a twentieth is free.
     pub fn is_short(&self) -> bool {
-        self.free_bytes < self.unit_bytes / 5 * 16
+        self.free_bytes < self.unit_bytes * 64 / 100 * SHORT_PERCENT
     }
 
-    /// Whether it would be, even once the empty files had gone.
-    pub fn is_due_for_copying(&self) -> bool {
-        Self { free_bytes: self.free_bytes + self.vacant_bytes, ..*self }.is_short()
+    /// Whether less than this would be free, even once the empty files had gone.
+    pub fn is_below(&self, percent: u64) -> bool {
+        self.free_bytes + self.vacant_bytes < self.unit_bytes * 64 / 100 * percent
+    }
+
+    /// Whether refills won't do, since they free nothing.
+    pub fn needs_copying(&self) -> bool {
+        self.free_bytes + self.vacant_bytes < self.unit_bytes / 4 * 9
     }
 }
 
@@ -203,8 +217,8 @@ impl Drives {
         tracing::info!(path = path.path, "a drive is taken into use");
         let replaced = self.accounts.iter_mut().filter(|it| it.known.path == path.path && it.mount.is_none());
         replaced.for_each(|drive| drive.lose(cx));
-        let (id, path, purges) = (Some(mount.label.id), path.path.clone(), mount.label.purges);
-        self.accounts.push(Account::new(KnownDrive { id, path, purges, ..KnownDrive::new(number) }, cx.now));
+        let (id, path) = (Some(mount.label.id), path.path.clone());
+        self.accounts.push(Account::new(KnownDrive { id, path, ..KnownDrive::new(number) }, cx.now));
         self.folder.get_or_insert(self.fresh_folder);
         self.find(self.accounts.len() - 1, cx);
         cx.checkpoints.request();
@@ -238,6 +252,7 @@ impl Drives {
         let add = |room: DriveRoom, drive: &Account| DriveRoom {
             drives: room.drives + 1,
             free_bytes: room.free_bytes + drive.free_bytes(files, settings),
+            has_holes: room.has_holes || drive.refill.is_some(),
             vacant_bytes: room.vacant_bytes + drive.vacant_bytes(files),
             spare_bytes: room.spare_bytes + drive.usable_bytes(settings) as i64 - drive.live_bytes(files) as i64,
             unit_bytes: room.unit_bytes + drive.unit_bytes(settings),
@@ -267,10 +282,19 @@ impl Drives {
             || files.get(id).is_some_and(|file| file.state == State::Gone)
     }
 
-    /// Live, on those that are not lost and that this holds for.
-    pub fn live_bytes_where(&self, files: &ColdFiles, is_wanted: fn(&Account) -> bool) -> u64 {
-        let wanted = self.accounts.iter().filter(|drive| drive.state() != DriveState::Lost && is_wanted(drive));
-        wanted.map(|drive| files.totals(drive.known.number)).map(|totals| (totals.live - totals.stuck) as u64).sum()
+    /// Live, on those that are away.
+    pub fn away_bytes(&self, files: &ColdFiles) -> u64 {
+        let away = self.accounts.iter().filter(|drive| drive.is_away());
+        away.map(|drive| files.totals(drive.known.number)).map(|totals| (totals.live - totals.stuck) as u64).sum()
+    }
+
+    /// Live, and not known to be readable.
+    pub fn unreachable_bytes(&self, files: &ColdFiles) -> u64 {
+        let bytes = |drive: &Account| match (drive.state(), files.totals(drive.known.number)) {
+            (DriveState::Up, totals) => totals.stuck + totals.doubted,
+            (DriveState::Away | DriveState::Lost, totals) => totals.live,
+        };
+        self.accounts.iter().map(bytes).sum::<i64>() as u64
     }
 
     /// `None` if the node has no drives, or may not speak of them yet.
@@ -314,9 +338,5 @@ impl Account {
 
     pub fn is_away(&self) -> bool {
         self.state() == DriveState::Away
-    }
-
-    pub fn is_away_or_doubted(&self) -> bool {
-        self.is_away() || self.is_doubted
     }
 }

@@ -2,12 +2,13 @@
 //!
 //! What a step finds may be out of date by the time it is used. That is harmless, as for [cleanup](crate::cleanup).
 
+use super::Context;
 use crate::{
     Result,
     cleanup::search::{Tenants, tenant},
     disk::Output,
     index::{SegmentView, View},
-    jobs::{ColdTask, Jobs, Task},
+    jobs::{ColdTask, Task},
     model::{Located, Record, Slot},
     owners,
 };
@@ -52,10 +53,13 @@ impl Lane {
     }
 
     /// Begins a step that finds about so many bytes, if it has a cursor.
-    pub fn search(&mut self, view: &View, limit_bytes: u64, task: ColdTask, jobs: &mut Jobs) {
-        if let Some(cursor) = self.cursor.take() {
-            let view = view.clone();
-            self.search = Some(jobs.work(Task::Cold(task), move || cursor.step(&view, limit_bytes)).1);
+    pub fn search(&mut self, limit_bytes: u64, task: ColdTask, cx: &mut Context) {
+        if let Some(mut cursor) = self.cursor.take() {
+            if let Cursor::File(tenants) = &mut cursor {
+                tenants.list_missed(cx.index);
+            }
+            let view = cx.index.view().clone();
+            self.search = Some(cx.jobs.work(Task::Cold(task), move || cursor.step(&view, limit_bytes)).1);
         }
     }
 

@@ -45,7 +45,7 @@ impl Losses {
         } else if self.lane.cursor.is_none() && self.lane.is_ready(cx.now) {
             (self.lane.cursor, self.began_at) = (Some(walk(drives, &cx.space.cold)), cx.now);
         }
-        self.lane.search(cx.index.view(), u64::MAX, ColdTask::FindLost, cx.jobs);
+        self.lane.search(u64::MAX, ColdTask::FindLost, cx);
     }
 
     /// Returns the blobs that are lost, and not listed yet.

@@ -3,15 +3,16 @@
 //! Invariants:
 //!
 //! 1. No batch, checkpoint or start waits for a drive, and no drive's error is fatal.
-//! 2. Only a purge changes a written block, and no file's name is used again. So a late write is harmless, and an old
-//!    copy of a drive shows in its files' lengths.
+//! 2. Each change to a file lengthens it, and no file's name is used again. So an old copy of a drive or of the flash shows
+//!    in the lengths. No block takes a blob while a late write might land on it.
 //! 3. A pointer moves only to a synced copy, and the old place goes only after a checkpoint.
 //! 4. While a live blob can't be read, the store says that it lacks values, whether or not that is listed for repair.
 //! 5. No file is removed or zeroed while the index may have lost items. See [`Removal`] for the rest.
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | [`drives`], [`account`] | Finds each drive, compares its files with the accounts, appends and removes |
+//! | [`drives`], [`account`] | Finds each drive, compares its files with the accounts, and removes them |
+//! | [`write`](mod@write), [`refill`] | Writes blobs at the end of a file, or over dead ones |
 //! | [`mover`] | Chooses the blobs to move, and takes them to a drive |
 //! | [`losses`], [`scrub`] | Find the blobs to repair |
 //! | [`purge`] | Erases dead blobs |
@@ -23,7 +24,9 @@ mod lane;
 mod losses;
 mod mover;
 mod purge;
+mod refill;
 mod scrub;
+mod write;
 
 use crate::{Settings, checkpoint::Checkpoints, index::Index, jobs::Jobs, space::Space};
 pub use account::{Account, Removal};
@@ -87,7 +90,7 @@ impl Drives {
     /// Has each drive purged, once. Call it until that has finished, and then [`Drives::end_purge`].
     pub fn purge(&mut self, removal: Removal, space: &Space) -> Purging {
         self.accounts.iter_mut().filter(|drive| drive.purge.is_none()).for_each(Account::begin_purge);
-        let steps = self.accounts.iter().filter(|drive| !drive.is_purged(&space.cold)).map(|it| it.erasing_steps).sum();
+        let steps = self.accounts.iter().filter(|drive| !drive.is_purged(&space.cold)).map(|it| it.purge_steps).sum();
         let obstacle = self.accounts.iter().find_map(|drive| Some((drive, drive.obstacle_to_purge(removal)?)));
         let unfinished = self.accounts.iter().find(|drive| !drive.is_purged(&space.cold));
         match obstacle.or(unfinished.map(|drive| (drive, "could not be erased"))) {

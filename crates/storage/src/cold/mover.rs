@@ -6,7 +6,9 @@
 use super::{
     Context, Drives, Origin,
     account::Account,
+    drives::SHORT_PERCENT,
     lane::{Cursor, Lane},
+    refill::Refill,
 };
 use crate::{
     Result,
@@ -20,7 +22,7 @@ use oncekv_types::{DriveState, Moment, Span, Value};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const SAMPLED_FILES: usize = 64;
-/// A file is not copied to free less than one part in so many of it.
+/// A file is not copied or refilled for less than one part in so many of it.
 const LEAST_DEAD_PARTS: u32 = 32;
 /// A file that has been walked is left alone for so many rests. It should be empty by then.
 const RESTS_AFTER_A_WALK: u32 = 10;
@@ -95,17 +97,19 @@ impl Mover {
         self.queues.iter().any(|queue| queue.moving_bytes > queue.read_bytes)
     }
 
-    /// `may_empty` is whether files on drives may be copied and removed.
+    /// `may_empty` is whether dead space on drives may be used.
     pub fn run(&mut self, drives: &mut Drives, flash: Flash, may_empty: bool, cx: &mut Context) {
         if !self.sweep.is_searching() && !self.hurry.is_searching() && !cx.is_repointing {
             self.arrived.drain(..).for_each(|extent| _ = self.taken.remove(&extent));
             self.search_flash(drives, flash, cx);
         }
-        if may_empty {
-            self.search_drives(drives, cx);
-        }
-        for origin in [Origin::Drives, Origin::Flash] {
-            while self.append(origin, drives, cx) {}
+        loop {
+            if may_empty {
+                self.search_drives(drives, cx);
+            }
+            if !self.write(Origin::Drives, drives, cx) && !self.write(Origin::Flash, drives, cx) {
+                break;
+            }
         }
     }
 
@@ -142,7 +146,7 @@ impl Mover {
             }
             _ => return,
         };
-        lane.search(cx.index.view(), limit_bytes, ColdTask::Find(finder), cx.jobs);
+        lane.search(limit_bytes, ColdTask::Find(finder), cx);
     }
 
     fn next_flash_file(&mut self, cx: &Context) -> Option<Cursor> {
@@ -170,14 +174,17 @@ impl Mover {
                 continue;
             }
             // Files that are partly dead come first, or there would be no room to copy them.
-            if drive.is_leaving && room.for_new_bytes() <= moving_bytes {
+            if drive.is_leaving && room.appendable_bytes() <= moving_bytes {
                 continue;
             }
-            if emptying.lane.cursor.is_none() && (drive.is_leaving || room.is_due_for_copying()) {
-                emptying.choose(drive, cx);
+            let may_refill = drive.refill.is_none() && room.is_below(settings.refill_below_percent);
+            let may_copy = room.needs_copying() || (drive.refill.is_none() && room.is_below(SHORT_PERCENT));
+            let is_due = drive.is_leaving || ((may_refill || may_copy) && !drive.known.is_ahead);
+            if emptying.lane.cursor.is_none() && is_due && drive.is_settled() {
+                emptying.choose(drive, may_refill, may_copy || drive.is_leaving, cx);
             }
             let task = ColdTask::Find(Finder::Drive(drive.known.number));
-            emptying.lane.search(cx.index.view(), settings.step_bytes, task, cx.jobs);
+            emptying.lane.search(settings.step_bytes, task, cx);
         }
     }
 
@@ -230,8 +237,8 @@ impl Mover {
         }
     }
 
-    /// Returns whether it has begun a write.
-    fn append(&mut self, origin: Origin, drives: &mut Drives, cx: &mut Context) -> bool {
+    /// Returns whether it has offered blobs to a drive.
+    fn write(&mut self, origin: Origin, drives: &mut Drives, cx: &mut Context) -> bool {
         let (settings, queue) = (&cx.settings.cold, &self.queues[origin as usize]);
         let Some(first_bytes) = queue.read.front().map(|(blob, _)| disk_bytes([blob])) else { return false };
         let is_searching = match origin {
@@ -242,26 +249,36 @@ impl Mover {
             return false;
         }
         let (files, room) = (&cx.space.cold, drives.room(&cx.space.cold, settings));
-        let room_bytes = if origin == Origin::Flash { room.for_new_bytes() } else { room.free_bytes };
-        let free_bytes = |drive: &Account| drive.free_bytes(files, settings);
-        let fitting = drives.accounts.iter_mut().filter(|it| it.takes_blobs() && free_bytes(it) >= first_bytes);
-        let mut fitting = fitting.filter(|_| room_bytes > 0).peekable();
+        let room_bytes = |drive: &Account| match (origin, drive.free_bytes(files, settings)) {
+            _ if drive.refill_for(origin).is_some() => room.for_new_bytes(),
+            (_, free_bytes) if free_bytes < first_bytes => 0,
+            // Each keeps enough to copy one of its own files, in case the others go away.
+            (Origin::Flash, free_bytes) => {
+                free_bytes.saturating_sub(drive.unit_bytes(settings)).min(room.appendable_bytes())
+            }
+            (Origin::Drives, free_bytes) => free_bytes,
+        };
+        let mut fitting = drives.accounts.iter_mut().filter(|it| it.takes_blobs() && room_bytes(it) > 0).peekable();
         if fitting.peek().is_none() {
             self.give_up(origin, cx.now + settings.rest);
             return false;
         }
-        let emptiness = |drive: &&mut Account| free_bytes(drive) as u128 * 1024 / drive.known.capacity_bytes as u128;
-        let Some(drive) = fitting.filter(|it| it.can_append(cx.now)).max_by_key(emptiness) else { return false };
-        let most_bytes = free_bytes(drive).min(room_bytes).min(settings.step_bytes / 4 * 5).max(first_bytes);
+        let fullness = |drive: &&mut Account| {
+            let bytes = if origin == Origin::Flash { drive.live_bytes(files) } else { drive.used_bytes(files) };
+            u128::from(bytes) * 1024 / u128::from(drive.known.capacity_bytes.max(1))
+        };
+        let Some(drive) = fitting.filter(|it| it.can_write(origin, cx.now)).min_by_key(fullness) else { return false };
+        let most_bytes = room_bytes(drive).min(settings.step_bytes / 4 * 5).max(first_bytes);
         let (queue, mut bytes) = (&mut self.queues[origin as usize], 0);
         let next = || {
             let next = queue.read.pop_front_if(|(blob, _)| bytes + disk_bytes([&*blob]) <= most_bytes);
             next.inspect(|(blob, _)| bytes += disk_bytes([blob]))
         };
         let mut blobs = Vec::from_iter(std::iter::from_fn(next));
-        queue.read_bytes -= bytes;
         blobs.sort_by(|(a, _), (b, _)| a.key.cmp(&b.key));
-        drive.append(origin, blobs, cx);
+        let left = drive.write(origin, blobs, cx);
+        queue.read_bytes -= bytes - disk_bytes(left.iter().map(|(blob, _)| blob));
+        left.into_iter().rev().for_each(|blob| queue.read.push_front(blob));
         true
     }
 
@@ -294,21 +311,27 @@ impl Mover {
 }
 
 impl Emptying {
-    /// The deadest file.
-    fn choose(&mut self, drive: &mut Account, cx: &Context) {
+    /// The deadest file: to be refilled if it can be and that is allowed, and else to be copied.
+    fn choose(&mut self, drive: &mut Account, may_refill: bool, may_copy: bool, cx: &Context) {
         self.left_alone.retain(|_, until| *until > cx.now);
         let files = cx.space.cold.on(drive.known.number).into_iter().flat_map(|files| files.iter());
-        let is_worth_it =
-            |file: &Segment| drive.is_leaving || file.backed - file.live >= file.backed / LEAST_DEAD_PARTS;
-        let files =
-            files.filter(|(id, file)| can_leave(file) && is_worth_it(file) && !self.left_alone.contains_key(id));
-        let Some((id, _)) = files.min_by_key(|(_, file)| (u64::from(file.live) << 16) / u64::from(file.backed)) else {
+        let dead_bytes = |file: &Segment| file.backed.saturating_sub(file.live + file.busy);
+        let is_worth_it = |file: &Segment| drive.is_leaving || dead_bytes(file) >= file.backed / LEAST_DEAD_PARTS;
+        let is_at_rest = |id| !self.left_alone.contains_key(&id) && !drive.is_writing_to(id);
+        let files = files.filter(|&(id, file)| can_leave(file) && is_worth_it(file) && is_at_rest(id));
+        let files = files.filter(|&(id, _)| may_copy || drive.can_refill(id, &cx.space.cold));
+        let deadest = files.max_by_key(|(_, file)| (u64::from(dead_bytes(file)) << 16) / u64::from(file.backed.max(1)));
+        let Some((id, _)) = deadest else {
             self.lane.rests_until = cx.now + cx.settings.cold.rest;
             return;
         };
-        drive.open.iter_mut().for_each(|open| _ = open.take_if(|open| *open == id));
-        self.left_alone.insert(id, cx.now + cx.settings.cold.rest * RESTS_AFTER_A_WALK);
-        self.lane.cursor = Some(Cursor::File(Tenants::new(cx.index, id, false)));
+        drive.close(id);
+        if may_refill && drive.can_refill(id, &cx.space.cold) {
+            drive.refill = Some(Refill::new(id));
+        } else {
+            self.left_alone.insert(id, cx.now + cx.settings.cold.rest * RESTS_AFTER_A_WALK);
+            self.lane.cursor = Some(Cursor::File(Tenants::new(cx.index, id, false)));
+        }
     }
 }
 

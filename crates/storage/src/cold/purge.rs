@@ -1,39 +1,60 @@
 //! Erases a drive's dead blobs: it zeroes the dead runs of each file that may have any, and waits for empty files to go.
 //!
-//! An old copy of the flash may point at what is zeroed, and no file's length shows that. So the label counts purges.
+//! Zeros may land late, and an old copy of the flash may point at what they cover. So a file is lengthened first, and
+//! its account takes that length only at the end, as for a [refill](super::refill).
 
 use super::{
     Context,
-    account::{Account, Removal},
+    account::{Account, Errand, Removal},
+    refill::survey,
 };
 use crate::{
-    Result,
-    disk::{Done, DriveJob, Job, Mount, Output, SegmentId},
-    jobs::{ColdTask, Task},
-    model::Extent,
-    space::{ColdFiles, Holes, Segments, next_to_punch},
+    disk::{DriveJob, FileId, SegmentId},
+    model::{BLOCK, Extent},
+    space::{ColdFiles, Holes, Segments, State, next_to_punch},
 };
+use oncekv_types::DriveState;
+
+/// After a crash, each file is read through whose new length no checkpoint has.
+const FILES_FOR_A_CHECKPOINT: usize = 16;
 
 #[derive(Default)]
 pub struct Purge {
-    /// `None` until the drive's files have been listed.
+    /// `None` until the drive's files have been listed. The last is the one at hand.
     left: Option<Vec<SegmentId>>,
-    is_counted: bool,
-    survey: Option<(SegmentId, Output<Result<Holes>>)>,
-    zeroing: Option<(SegmentId, Holes)>,
+    /// What that has yet to have zeroed, once it has been surveyed.
+    holes: Option<Holes>,
+    is_lengthened: bool,
+}
+
+impl Purge {
+    pub fn on_survey(&mut self, holes: Holes) {
+        self.holes = Some(holes);
+    }
+
+    fn next_file(&mut self) {
+        self.left.iter_mut().for_each(|left| _ = left.pop());
+        (self.holes, self.is_lengthened) = (None, false);
+    }
 }
 
 impl Account {
     pub fn begin_purge(&mut self) {
+        (self.purge, self.errors_before_purge) = (Some(Purge::default()), self.errors_total);
         // A write that had failed may have landed since the last listing.
-        (self.purge, self.needs_listing, self.open) = (Some(Purge::default()), true, [None; 2]);
+        self.list_again();
     }
 
+    /// The next purge takes its file again from the start.
     pub fn end_purge(&mut self, files: &mut ColdFiles) {
-        if let Some(purge) = self.purge.take() {
-            let unfinished = purge.survey.map(|(id, _)| id).or(purge.zeroing.map(|(id, _)| id));
-            let files = files.on_mut(self.known.number);
-            unfinished.filter(|&id| files.get(id).is_some()).into_iter().for_each(|id| files.set_clean(id, false));
+        let Some(Purge { left: Some(left), is_lengthened, .. }) = self.purge.take() else { return };
+        let files = files.on_mut(self.known.number);
+        if let Some(&id) = left.last().filter(|&&id| files.get(id).is_some()) {
+            files.set_clean(id, false);
+            if is_lengthened {
+                files.seal(id);
+                self.list_again();
+            }
         }
     }
 
@@ -41,9 +62,9 @@ impl Account {
     pub fn obstacle_to_purge(&self, removal: Removal) -> Option<&'static str> {
         match () {
             () if self.is_leaving => Some("has been taken off the list, and is not empty yet"),
-            () if self.state() == oncekv_types::DriveState::Lost => Some("is lost, and has yet to be replaced"),
-            () if self.state() == oncekv_types::DriveState::Away => Some("is away"),
-            () if self.is_doubted => Some("is still being checked"),
+            () if self.state() == DriveState::Lost => Some("is lost, and has yet to be replaced"),
+            () if self.state() == DriveState::Away => Some("is away"),
+            () if !self.doubted.is_empty() => Some("is still being checked"),
             () if removal < Removal::All && (self.known.is_ahead || !self.unknown.is_empty()) => {
                 Some("has files that are kept until the node lacks no value")
             }
@@ -52,66 +73,52 @@ impl Account {
     }
 
     pub fn is_purged(&self, files: &ColdFiles) -> bool {
-        let has_zeroed = |purge: &Purge| {
-            purge.left.as_ref().is_some_and(Vec::is_empty) && purge.survey.is_none() && purge.zeroing.is_none()
-        };
-        self.purge.as_ref().is_some_and(has_zeroed)
+        self.purge.as_ref().is_some_and(|purge| purge.left.as_ref().is_some_and(Vec::is_empty))
             && !self.needs_listing
             && self.unknown.is_empty()
             && files.on(self.known.number).and_then(Segments::emptied).is_none()
     }
 
-    /// Returns whether it has begun a job.
-    pub(super) fn go_on_purging(&mut self, mount: Mount, cx: &mut Context) -> bool {
-        let Some(purge) = self.purge.as_mut().filter(|_| !self.is_doubted && !self.known.is_ahead) else {
-            return false;
-        };
-        let (number, files) = (self.known.number, cx.space.cold.on_mut(self.known.number));
-        let task = Task::Cold(ColdTask::Errand(number));
-        let suspects =
-            || files.iter().filter(|(_, it)| !it.is_clean && it.backed > it.live).map(|(id, _)| id).collect();
-        let left = purge.left.get_or_insert_with(suspects);
-        // It may have been emptied and removed meanwhile.
-        purge.zeroing.take_if(|(id, holes)| holes.total_bytes() == 0 || files.get(*id).is_none());
-        while left.pop_if(|id| files.get(*id).is_none()).is_some() {}
-        if left.is_empty() && purge.zeroing.is_none() {
-            return false;
+    /// Call it once its last job has ended well. One that fails has the drive listed again, and the purge begun anew.
+    pub(super) fn go_on_purging(&mut self, cx: &mut Context) -> Option<(Errand, Option<DriveJob>)> {
+        let purge = self.purge.as_mut().filter(|_| self.doubted.is_empty() && !self.known.is_ahead)?;
+        let files = cx.space.cold.on_mut(self.known.number);
+        if purge.left.is_none() {
+            // Only a file that is still being filled is written to meanwhile, and nothing in it was dead in time.
+            let is_open = |id| self.open.contains(&Some(id)) || self.write.iter().any(|write| write.file == id);
+            let suspects = files.iter().filter(|&(id, it)| !it.is_clean && it.backed > it.live && !is_open(id));
+            purge.left = Some(suspects.map(|(id, _)| id).collect());
         }
-        if !std::mem::replace(&mut purge.is_counted, true) {
-            self.known.purges += 1;
+        loop {
+            let id = *purge.left.as_ref()?.last()?;
+            // It may have been emptied and removed meanwhile.
+            let Some(&account) = files.get(id) else {
+                purge.next_file();
+                continue;
+            };
+            let Some(holes) = &mut purge.holes else {
+                // Whatever dies from now on undoes that.
+                files.set_clean(id, true);
+                return Some((Errand::Survey(id, survey(id, cx)), None));
+            };
+            if holes.total_bytes() == 0 {
+                if purge.is_lengthened {
+                    files.lengthen(id, account.backed + BLOCK);
+                }
+                purge.next_file();
+                if purge.left.as_ref().is_some_and(|left| left.len() % FILES_FOR_A_CHECKPOINT == 0) {
+                    cx.checkpoints.request();
+                }
+                continue;
+            }
+            // To lengthen a file that is short would hide that.
+            let job = if account.state == State::Gone || std::mem::replace(&mut purge.is_lengthened, true) {
+                DriveJob::Zero(next_to_punch(id, holes).iter().map(Extent::region).collect())
+            } else {
+                let lengths = account.size.into()..(account.backed + BLOCK).into();
+                DriveJob::Refill { file: FileId::Segment(id), runs: Vec::new(), lengths }
+            };
+            return Some((Errand::Zero(id), Some(job)));
         }
-        if mount.label.purges < self.known.purges {
-            cx.request_checkpoint();
-            return false;
-        }
-        if let Some((id, holes)) = &purge.zeroing {
-            let regions = next_to_punch(*id, &mut holes.clone()).iter().map(Extent::region).collect();
-            cx.jobs.start(Job::OnDrive(mount.id, DriveJob::Zero(regions)), task);
-            return true;
-        }
-        let id = left.pop().expect("one is left");
-        let bounds = |extent: Extent| (extent.offset_bytes, extent.len_bytes);
-        let (view, len_bytes) = (cx.index.segment(id), files[id].backed);
-        let mut taken = Vec::from_iter(files.busy(id).map(bounds));
-        // Whatever dies from now on undoes that.
-        files.set_clean(id, true);
-        let survey = move || {
-            taken.extend(view.live_extents()?.into_iter().map(|(extent, _)| bounds(extent)));
-            Ok(Holes::around(taken, len_bytes))
-        };
-        purge.survey = Some((id, cx.jobs.work(task, survey).1));
-        true
-    }
-
-    /// The purge that began the job may have ended, and another begun. That waits for a listing, and so has begun none.
-    pub(super) fn on_purge_step(&mut self, done: Done) -> Result<()> {
-        let Some(purge) = &mut self.purge else { return Ok(()) };
-        if let Some((id, holes)) = purge.survey.take() {
-            done.into_result()?;
-            purge.zeroing = Some((id, holes.take()?));
-        } else if let (Some((id, holes)), Ok(())) = (&mut purge.zeroing, done.into_result()) {
-            next_to_punch(*id, holes);
-        }
-        Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Reads each drive's blobs in turn, in the order in which they lie there. Reading marks any damage for repair.
 //!
-//! A drive that is doubted is read as fast as it can be, and is trusted again once all of it has been.
+//! Files that are [doubted](State::Doubted) come first, as fast as they can be read.
 
 use super::{
     Context, Drives,
@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Result,
     cleanup::search::{Tenants, disk_bytes},
-    disk::{DriveNumber, MountId, SegmentId},
+    disk::{DriveNumber, SegmentId},
     drive::FILES_ON_A_DRIVE,
     jobs::ColdTask,
     model::Located,
@@ -23,8 +23,8 @@ use std::collections::BTreeMap;
 struct Progress {
     lane: Lane,
     is_reading: bool,
-    /// Under which the lane began its file, and that file.
-    file: Option<(MountId, SegmentId)>,
+    /// The lane's file, and how often its drive had been listed as it began.
+    file: Option<(SegmentId, u64)>,
 }
 
 #[derive(Default)]
@@ -36,9 +36,10 @@ pub struct Scrub {
 impl Scrub {
     pub fn run(&mut self, drives: &mut Drives, cx: &mut Context) {
         self.drives.retain(|&number, it| drives.get(number).is_some() || it.lane.is_searching() || it.is_reading);
-        for drive in drives.accounts.iter_mut().filter(|drive| drive.state() == DriveState::Up) {
+        for drive in drives.accounts.iter_mut().filter(|drive| drive.state() == DriveState::Up && !drive.needs_listing)
+        {
             let progress = self.drives.entry(drive.known.number).or_default();
-            let is_due = drive.is_doubted || cx.now >= progress.lane.rests_until;
+            let is_due = !drive.doubted.is_empty() || cx.now >= progress.lane.rests_until;
             if is_due && !progress.is_reading && !progress.lane.is_searching() {
                 progress.go_on(drive, cx);
             }
@@ -66,27 +67,29 @@ impl Scrub {
 
 impl Progress {
     fn go_on(&mut self, drive: &mut Account, cx: &mut Context) {
-        let (mount, number) = (drive.mount.expect("it is up"), drive.known.number);
-        match self.file.filter(|(id, _)| *id == mount.id) {
+        let (number, files) = (drive.known.number, cx.space.cold.on_mut(drive.known.number));
+        match self.file.filter(|&(_, listings)| listings == drive.listings) {
             None => self.lane.cursor = None,
-            Some((_, file)) if self.lane.cursor.is_none() => drive.known.scrub_from = file.count() + 1,
-            Some(_) => {}
+            Some(_) if self.lane.cursor.is_some() => {}
+            Some((id, _)) => match drive.doubted.remove(&id) {
+                Some(len_bytes) => {
+                    files.trust(id, len_bytes);
+                    drive.note_step();
+                    cx.checkpoints.request();
+                }
+                None => drive.known.scrub_from = id.count() + 1,
+            },
         }
         if self.lane.cursor.is_none() {
             let last = drive.known.scrub_from.min(FILES_ON_A_DRIVE).checked_sub(1);
-            let last = last.map(|count| SegmentId::cold(number, count));
-            let mut files = cx.space.cold.on(number).into_iter().flat_map(|files| files.after(last));
-            self.file =
-                files.find(|(_, file)| file.live > 0 && file.state != State::Gone).map(|(id, _)| (mount.id, id));
-            self.lane.cursor = self.file.map(|(_, id)| Cursor::File(Tenants::new(cx.index, id, false)));
+            let mut later = files.after(last.map(|count| SegmentId::cold(number, count)));
+            let next = || later.find(|(_, file)| file.live > 0 && file.state != State::Gone).map(|(id, _)| id);
+            self.file = drive.doubted.keys().next().copied().or_else(next).map(|id| (id, drive.listings));
+            self.lane.cursor = self.file.map(|(id, _)| Cursor::File(Tenants::new(cx.index, id, false)));
         }
         if self.lane.cursor.is_none() {
             (drive.known.scrub_from, self.lane.rests_until) = (0, cx.now + cx.settings.scrub_rest);
-            if std::mem::take(&mut drive.is_doubted) {
-                drive.known.purges = mount.label.purges;
-                cx.checkpoints.request();
-            }
         }
-        self.lane.search(cx.index.view(), cx.settings.cold.step_bytes / 2, ColdTask::FindToScrub(number), cx.jobs);
+        self.lane.search(cx.settings.cold.step_bytes / 2, ColdTask::FindToScrub(number), cx);
     }
 }

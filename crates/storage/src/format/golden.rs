@@ -197,17 +197,18 @@ fn a_checkpoint_names_its_drives_and_a_label_its_folder() {
         path: "/hdd".into(),
         capacity_bytes: 4,
         next_file: 5,
-        purges: 6,
         scrub_from: 7,
         is_ahead: true,
         ..KnownDrive::new(number)
     };
     let checkpoint = Checkpoint { drives: Some(KnownDrives { folder: 1, drives: vec![drive] }), ..checkpoint() };
-    let label = Label { id: 3, owner: Some(Owner { folder: 1, number }), purges: 6 };
+    let file = SegmentRow::new(SegmentId::cold(number, 4), 8192, 4096, 0).sealed(true);
+    let label = Label { id: 3, owner: Some(Owner { folder: 1, number }) };
     let own = Slot::new(Place::blocks([(SegmentId::cold(number, 4), 1, 2)]), 8);
     let record = Record { own, ..records()[0].clone() };
     let lines = [
         row("checkpoint", &checkpoint, encode(&CheckpointRow::from(&checkpoint)), rows::checkpoint),
+        row("file", &file, encode(&file), |bytes| super::decode(bytes)),
         row("label", &label, encode(&label), |bytes| super::decode(bytes)),
         row("record", &record, encode(&RecordRow::from(&record)), rows::record),
     ];

@@ -87,11 +87,18 @@ pub struct SegmentRow {
     /// Dead, in blocks that are partly live.
     #[n(3)]
     pub stranded_bytes: u32,
+    /// Format 7.
+    #[n(4)]
+    pub is_sealed: Option<bool>,
 }
 
 impl SegmentRow {
     pub fn new(id: SegmentId, size_bytes: u32, live_bytes: u32, stranded_bytes: u32) -> Self {
-        Self { code: place::segment_code(id), size_bytes, live_bytes, stranded_bytes }
+        Self { code: place::segment_code(id), size_bytes, live_bytes, stranded_bytes, is_sealed: None }
+    }
+
+    pub fn sealed(self, is_sealed: bool) -> Self {
+        Self { is_sealed: is_sealed.then_some(true), ..self }
     }
 
     pub fn id(&self) -> Result<SegmentId> {

@@ -27,16 +27,13 @@ pub struct KnownDrive {
     /// No file of this count or a later one has been begun.
     #[n(4)]
     pub next_file: u32,
-    /// Its label has more only if it has been purged under a later state of this flash.
-    #[n(5)]
-    pub purges: u64,
     /// The count of the file that the scrub reads next.
-    #[n(6)]
+    #[n(5)]
     pub scrub_from: u32,
-    #[n(7)]
+    #[n(6)]
     pub is_lost: bool,
-    /// It has files that a later state of this flash has made. That may yet be put back, and would need them.
-    #[n(8)]
+    /// It has files that a later state of this flash has made or changed. That may yet be put back, and would need them.
+    #[n(7)]
     pub is_ahead: bool,
 }
 
@@ -48,7 +45,6 @@ impl KnownDrive {
             path: String::new(),
             capacity_bytes: 0,
             next_file: 0,
-            purges: 0,
             scrub_from: 0,
             is_lost: false,
             is_ahead: false,

@@ -1,4 +1,4 @@
-//! The accounts of the files on drives. Their blobs begin on a block and share none, and no block is written twice.
+//! The accounts of the files on drives. Their blobs begin on a block, and share none.
 
 use super::segments::{Segment, Segments, State, Totals};
 use crate::{
@@ -9,7 +9,7 @@ use crate::{
     index::{Index, View},
 };
 
-/// By drive. Each file is [`State::Retired`] or [`State::Gone`]. Its size is what has been synced, and it is backed by its length.
+/// By drive. Each file is [`State::Retired`], unless it is gone or doubted. Its size is what has been synced, and it is backed by its length.
 #[derive(Default)]
 pub struct ColdFiles(Vec<Segments>);
 
@@ -19,7 +19,14 @@ impl ColdFiles {
         for row in view.range(Table::Segments, &FIRST_COLD_NUMBER.to_be_bytes(), None) {
             let row: SegmentRow = format::decode(&row?.1)?;
             let (id, size, live) = (row.id()?, row.size_bytes, row.live_bytes);
-            let segment = Segment { state: State::Retired, size, live, backed: size, ..Segment::default() };
+            let segment = Segment {
+                state: State::Retired,
+                size,
+                live,
+                backed: size,
+                is_sealed: row.is_sealed == Some(true),
+                ..Segment::default()
+            };
             files.of_file(id).restore(id, segment);
         }
         Ok(files)

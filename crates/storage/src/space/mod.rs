@@ -259,7 +259,7 @@ impl Space {
         match (whole.own_blocks(), self.segments[whole.segment].state) {
             (Some(blocks), State::InUse) => self.open.on_release(blocks),
             (Some(blocks), State::Retired) => self.files.on_release(blocks),
-            (None, _) | (_, State::Reserved | State::Kept | State::Gone) => {}
+            (None, _) | (_, State::Reserved | State::Kept | State::Gone | State::Doubted) => {}
         }
     }
 

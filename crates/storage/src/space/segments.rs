@@ -28,6 +28,8 @@ pub enum State {
     Kept,
     /// A drive has come back without it, or with less of it. It is removed once it is empty.
     Gone,
+    /// A drive has more of it than its account, so any of its blobs may have been written over. That lasts until all are read.
+    Doubted,
 }
 
 /// All counts are bytes.
@@ -43,6 +45,8 @@ pub struct Segment {
     pub backed: u32,
     /// Its free blocks are zeros, and no other has dead bytes but those that are busy. A start doesn't know that.
     pub is_clean: bool,
+    /// A cold file whose dead blocks take no blobs.
+    pub is_sealed: bool,
 }
 
 impl Segment {
@@ -73,6 +77,8 @@ pub struct Totals {
     pub busy: i64,
     /// The part of `live` that it is of no use to move: in segments that are kept, or gone.
     pub stuck: i64,
+    /// The part in those that are doubted.
+    pub doubted: i64,
     pub backed: i64,
     /// The part of that in segments with nothing live.
     pub vacant: i64,
@@ -94,6 +100,7 @@ impl Totals {
         self.busy += sign * i64::from(segment.busy);
         self.stuck +=
             if matches!(segment.state, State::Kept | State::Gone) { sign * i64::from(segment.live) } else { 0 };
+        self.doubted += if segment.state == State::Doubted { sign * i64::from(segment.live) } else { 0 };
         self.backed += sign * i64::from(segment.backed);
         self.vacant += if segment.live == 0 { sign * i64::from(segment.backed) } else { 0 };
         self.free += free;
@@ -161,7 +168,7 @@ impl Segments {
         let row = |id: SegmentId| {
             let account = self.accounts.get_mut(&id);
             let segment = account.map(|account| (account.changed = false, account.segment).1).filter(|it| it.live > 0);
-            (id.number, segment.map(|it| SegmentRow::new(id, it.size, it.live, it.stranded)))
+            (id.number, segment.map(|it| SegmentRow::new(id, it.size, it.live, it.stranded).sealed(it.is_sealed)))
         };
         index.save_segments(self.changed.drain(..).map(row).collect());
     }
@@ -228,9 +235,18 @@ impl Segments {
     /// For a cold file, which may be new.
     pub fn lengthen(&mut self, id: SegmentId, size: u32) {
         match self.get(id) {
-            Some(_) => self.update(id, |segment| (segment.size, segment.backed) = (size, size)),
+            Some(_) => self.update_row(id, |segment| (segment.size, segment.backed) = (size, size)),
             None => self.insert(id, size, State::Retired),
         }
+    }
+
+    pub fn seal(&mut self, id: SegmentId) {
+        self.update_row(id, |segment| segment.is_sealed = true);
+    }
+
+    /// For one that was doubted, and has this length.
+    pub fn trust(&mut self, id: SegmentId, size: u32) {
+        self.update_row(id, |segment| *segment = Segment { state: State::Retired, size, ..*segment });
     }
 
     pub fn remove(&mut self, id: SegmentId) {
@@ -301,6 +317,10 @@ impl Segments {
         self.change(id, |account| change(&mut account.segment));
     }
 
+    fn update_row(&mut self, id: SegmentId, change: impl FnOnce(&mut Segment)) {
+        self.change(id, |account| (account.changed, ()) = (true, change(&mut account.segment)));
+    }
+
     fn change(&mut self, id: SegmentId, change: impl FnOnce(&mut Account)) {
         let account = self.accounts.get_mut(&id).unwrap_or_else(|| panic!("{id:?} is gone, yet still in use"));
         let (before, was_changed) = (account.segment, account.changed);
@@ -315,7 +335,7 @@ impl Segments {
             self.by_emptiness.remove(&(before.emptiness(), Reverse(id)));
             self.by_emptiness.extend((after.emptiness() > 0).then_some((after.emptiness(), Reverse(id))));
         }
-        if matches!(after.state, State::Retired | State::Gone) {
+        if matches!(after.state, State::Retired | State::Gone | State::Doubted) {
             self.retired.insert(id);
             _ = if after.live + after.busy == 0 { self.emptied.insert(id) } else { self.emptied.remove(&id) };
         } else if before.state == State::Retired {

@@ -26,16 +26,15 @@ impl Store {
     }
 
     /// Live bytes on drives that are away or lost, and in files that a drive came back without. A read of such a
-    /// blob gives `None`, whether or not it has been listed for repair yet. So may one from a drive that was purged
-    /// under a later state of this flash, and that counts too until it has been read through.
+    /// blob gives `None`, whether or not it has been listed for repair yet. So may one in a file that has changed
+    /// since its account, and that counts too until it has been read through.
     pub fn unreachable_bytes(&self) -> u64 {
-        let (drives, files) = (&self.cold.drives, &self.space.cold);
-        drives.lost_bytes(files) + drives.live_bytes_where(files, Account::is_away_or_doubted)
+        self.cold.drives.unreachable_bytes(&self.space.cold)
     }
 
     /// The part of those that is on drives which are only away, and so may come back.
     pub fn away_bytes(&self) -> u64 {
-        self.cold.drives.live_bytes_where(&self.space.cold, Account::is_away)
+        self.cold.drives.away_bytes(&self.space.cold)
     }
 
     /// Whether the blob is among those.
@@ -157,17 +156,15 @@ impl Store {
         // A salvage takes every cold file for one that wrong rows may name.
         let may_change_rows = !self.is_mending() && self.has_room_to_repoint();
         let may_move = may_change_rows && self.is_tidy;
-        // A purge would zero the old place of a blob that is still live, and an old copy of the flash would not know.
-        let may_empty = !self.erasure.has_the_drives();
         self.with_cold(|Cold { drives, mover, losses, scrub }, cx| {
-            drives.tend(removal, cx);
             if may_change_rows {
                 losses.run(drives, cx);
                 scrub.run(drives, cx);
             }
             if may_move {
-                mover.run(drives, flash, may_empty && removal > Removal::Nothing, cx);
+                mover.run(drives, flash, removal > Removal::Nothing, cx);
             }
+            drives.tend(removal, cx);
         });
     }
 
@@ -184,8 +181,9 @@ impl Store {
                 self.read_in_background(blobs, ColdTask::ReadToMove(finder));
             }
             ColdTask::ReadToMove(finder) => self.queue_to_move(finder, job, done)?,
-            ColdTask::Append(number) => {
-                let (origin, blobs) = self.with_cold(|cold, cx| cold.drives.get_mut(number).on_append(done, cx));
+            ColdTask::Write(number) => {
+                let ended = self.with_cold(|cold, cx| cold.drives.get_mut(number).on_write(done, cx));
+                let Some((origin, blobs)) = ended else { return Ok(()) };
                 for (blob, copy) in blobs {
                     self.cold.mover.on_arrival(origin, &blob);
                     if let Some(copy) = copy {

@@ -68,6 +68,18 @@ impl Bays {
         self.listed.union(&self.watched).map(drive).collect()
     }
 
+    /// It does nothing if its file has gone.
+    pub fn land_late(&mut self, mount: MountId, job: DriveJob) {
+        let file = match &job {
+            DriveJob::Refill { file, .. } => *file,
+            DriveJob::Zero(regions) => regions[0].file,
+            _ => unreachable!("no other is cut off"),
+        };
+        if self.mounted.values().any(|(id, platter)| *id == mount && platter.files.contains_key(&file)) {
+            self.run(mount, job);
+        }
+    }
+
     pub fn run(&mut self, mount: MountId, job: DriveJob) -> Done {
         let Some((_, platter)) = self.mounted.values_mut().find(|(id, _)| *id == mount) else {
             return Done::Failed(DiskError::Away("it is unmounted".into()));
@@ -91,6 +103,17 @@ impl Bays {
                     bytes[offset_bytes as usize + at..][..part.len()].copy_from_slice(part);
                 }
                 self.written_bytes += len_bytes;
+            }
+            DriveJob::Refill { file, runs, lengths } => {
+                assert!(platter.files[&file].len() as u64 >= lengths.start, "{file} is short");
+                for run in runs {
+                    let bytes = platter.bytes(&run.region).unwrap();
+                    bytes.fill(0);
+                    run.parts.iter().for_each(|(at, part)| bytes[*at..][..part.len()].copy_from_slice(part));
+                    self.written_bytes += run.region.len_bytes;
+                }
+                let bytes = platter.files.get_mut(&file).unwrap();
+                bytes.resize(bytes.len().max(lengths.end as usize), 0);
             }
             DriveJob::Remove(file) => _ = platter.files.remove(&file),
             DriveJob::Zero(regions) => regions.iter().for_each(|region| platter.bytes(region).unwrap().fill(0)),

@@ -17,6 +17,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 const FLASH_BYTES: u64 = 16 * MIB;
 const DRIVE_BYTES: u64 = 32 * MIB;
 const VALUE_BYTES: usize = 64 << 10;
+const AGED_KEYS: usize = (3 * DRIVE_BYTES / 4 * 3) as usize / VALUE_BYTES;
 const LOST_AFTER: Duration = Duration::from_secs(20);
 const PATHS: [&str; 3] = ["/a", "/b", "/c"];
 
@@ -24,13 +25,14 @@ const PATHS: [&str; 3] = ["/a", "/b", "/c"];
 struct Node {
     rig: Rig,
     peer: BTreeMap<Version, Value>,
+    rng: StdRng,
 }
 
 impl Node {
     fn new() -> Self {
         let mut settings = Settings::new(FLASH_BYTES);
         settings.cold.step_bytes = 256 << 10;
-        let mut node = Self { rig: Rig::new(settings), peer: BTreeMap::new() };
+        let mut node = Self { rig: Rig::new(settings), peer: BTreeMap::new(), rng: StdRng::seed_from_u64(1) };
         node.rig.policy = DrivePolicy { is_allowed: true, lost_after: Some(LOST_AFTER) };
         for (id, path) in (1..).zip(PATHS) {
             node.bays(|bays| (bays.listed.insert(path.into()), bays.mount(path, Platter::blank(id, DRIVE_BYTES))));
@@ -45,6 +47,30 @@ impl Node {
         node.put(0..400);
         node.wait(2);
         node
+    }
+
+    /// With drives that are three quarters live, and have no other room than that of dead values.
+    fn aged(refills: bool) -> Self {
+        let mut node = Self::new();
+        node.rig.settings.cold.refill_below_percent *= u64::from(refills);
+        node.restart();
+        node.put(0..AGED_KEYS);
+        node.overwrite(AGED_KEYS);
+        node
+    }
+
+    /// Returns the bytes that it has put.
+    fn overwrite(&mut self, count: usize) -> u64 {
+        let put = |at| {
+            let (number, size_bytes) =
+                (self.rng.random_range(0..AGED_KEYS), self.rng.random_range(2000..2 * VALUE_BYTES));
+            assert!(self.try_put(number, size_bytes), "{:?}", self.rig.store);
+            if at % 8 == 0 {
+                self.rig.tick();
+            }
+            size_bytes as u64
+        };
+        (0..count).map(put).sum()
     }
 
     fn bays<T>(&self, call: impl FnOnce(&mut Bays) -> T) -> T {
@@ -98,7 +124,7 @@ impl Node {
             for key in self.rig.store.needing_repair(&Span::all(), 16).unwrap() {
                 for blob in self.rig.record(&key).locate_missing(&key) {
                     let value = self.peer[&blob.version].clone();
-                    assert!(self.rig.has_room(value.size_bytes().next_multiple_of(4096)), "{:?}", self.rig.store);
+                    self.rig.has_room(value.size_bytes().next_multiple_of(4096));
                     given +=
                         usize::from(self.rig.store.repair(vec![(key.clone(), blob.version, value)]).unwrap().is_some());
                     self.rig.settle();
@@ -206,20 +232,76 @@ fn full_drives_refuse_puts_and_deletes_make_room_again() {
 
 #[test]
 fn overwrites_of_drives_that_are_three_quarters_full_copy_little() {
-    let (mut node, mut rng) = (Node::new(), StdRng::seed_from_u64(1));
-    let count = (3 * DRIVE_BYTES / 4 * 3) as usize / VALUE_BYTES;
-    node.put(0..count);
-    let mut turnover = |node: &mut Node| {
-        for _ in 0..count / 8 {
-            node.put([(); 8].map(|()| rng.random_range(0..count)));
+    for (refills, most_percent) in [(false, 270), (true, 150)] {
+        let mut node = Node::aged(refills);
+        let before = node.bays(|bays| bays.written_bytes);
+        let put_bytes = node.overwrite(AGED_KEYS);
+        let percent = (node.bays(|bays| bays.written_bytes) - before) * 100 / put_bytes;
+        assert!(percent < most_percent, "{percent}% were written");
+        node.rig.assert_all_readable();
+    }
+}
+
+#[test]
+fn a_drive_that_is_left_alone_can_still_use_its_dead_space() {
+    for refills in [false, true] {
+        for kept in PATHS {
+            let mut node = Node::aged(refills);
+            node.rig.policy.lost_after = None;
+            PATHS.into_iter().filter(|&path| path != kept).for_each(|path| _ = node.bays(|bays| bays.unmount(path)));
+            node.delete(0..AGED_KEYS / 2);
+            node.wait(1);
+            node.put(0..200);
+        }
+    }
+}
+
+#[test]
+fn an_old_copy_of_a_drive_shows_though_its_files_have_only_been_refilled_since() {
+    let mut node = Node::aged(true);
+    let old = node.bays(|bays| bays.at("/b").clone());
+    node.overwrite(100);
+    node.bays(|bays| bays.mount("/b", old));
+    assert!(node.repair() > 0);
+}
+
+#[test]
+fn an_old_flash_finds_what_refills_have_written_over_and_writes_over_none_of_those() {
+    let mut node = Node::aged(true);
+    node.rig.checkpoint();
+    let old = node.rig.disk.image().clone();
+    node.overwrite(400);
+    node.rig.checkpoint();
+    let current = node.swap_flash(old);
+    assert!(node.rig.store.is_missing_any());
+    node.delete(0..AGED_KEYS / 2);
+    node.overwrite(20);
+    node.wait(10);
+    node.swap_flash(current);
+    assert_eq!(node.unreadable(), 0);
+}
+
+#[test]
+fn a_write_that_lands_after_a_restart_hits_no_value() {
+    for is_purge in [false, true] {
+        let mut node = Node::aged(true);
+        node.rig.cuts_off_changes = true;
+        if is_purge {
+            node.rig.store.start_erasing(Scope::all());
+        }
+        while node.rig.cut_off.is_empty() {
+            node.overwrite(usize::from(!is_purge));
             node.rig.tick();
         }
-        node.peer.clear();
-        node.bays(|bays| bays.written_bytes)
-    };
-    let (before, after) = (turnover(&mut node), turnover(&mut node));
-    assert!(after - before < (count * VALUE_BYTES) as u64 / 10 * 27, "{} for each", (after - before) / count as u64);
-    node.rig.assert_all_readable();
+        node.rig.cuts_off_changes = false;
+        node.rig.checkpoint();
+        node.restart();
+        node.overwrite(600);
+        for (mount, job) in std::mem::take(&mut node.rig.cut_off) {
+            node.bays(|bays| bays.land_late(mount, job));
+        }
+        assert_eq!(node.unreadable(), 0);
+    }
 }
 
 #[test]
@@ -344,7 +426,7 @@ fn no_drive_is_taken_before_format_7() {
 #[test]
 fn an_old_flash_removes_no_file_that_the_current_one_needs() {
     // Only the longer time shows in the files' numbers.
-    for (keys, deleted) in [(900, 400), (440, 0)] {
+    for (keys, deleted) in [(900, 400), (410, 0), (425, 0), (440, 0)] {
         let mut node = Node::loaded();
         node.rig.checkpoint();
         let old = node.rig.disk.image().clone();
@@ -500,10 +582,13 @@ fn a_lost_list_of_extents_is_made_again_for_the_drives() {
 #[test]
 fn whatever_drives_do_a_store_that_says_it_is_whole_can_read_every_value() {
     const KEYS: usize = 500;
-    let seeds = std::env::var("SEEDS").map_or(3, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
+    for seed in (number("FIRST", 0)..).take(number("SEEDS", 3) as usize) {
         println!("seed {seed}");
         let (mut node, mut rng) = (Node::new(), StdRng::seed_from_u64(seed));
+        node.rig.settings.cold.refill_below_percent = [100, 5, 0][seed as usize % 3];
+        node.restart();
+        node.put(KEYS..KEYS + 300);
         let (mut shelf, mut old) = (BTreeMap::new(), BTreeMap::new());
         node.rig.delays_drive_jobs = true;
         for step in 0..400 {

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use oncekv_storage::{
     DrivePolicy, Finished, Located, Reading, Record, Result, Room, Settings, Store,
     disk::{
-        Disk, DiskError, Done, Drive, DriveJob, FileId, FileInfo, Job, JobId, Pair, Purpose, ReadJob, Run, Tables,
-        Usage, Witness,
+        Disk, DiskError, Done, Drive, DriveJob, FileId, FileInfo, Job, JobId, MountId, Pair, Purpose, ReadJob, Run,
+        Tables, Usage, Witness,
     },
     log::NewEntry,
 };
@@ -197,6 +197,9 @@ pub struct Rig {
     /// The caller's reads of drives then don't run at all.
     pub holds_drive_reads: bool,
     delayed: Vec<(JobId, Job)>,
+    /// Jobs that write within a cold file then never end, and are kept here.
+    pub cuts_off_changes: bool,
+    pub cut_off: Vec<(MountId, DriveJob)>,
 }
 
 pub fn key(number: usize) -> Key {
@@ -224,6 +227,8 @@ impl Rig {
             delays_drive_jobs: false,
             holds_drive_reads: false,
             delayed: Vec::new(),
+            cuts_off_changes: false,
+            cut_off: Vec::new(),
         }
     }
 
@@ -278,6 +283,14 @@ impl Rig {
                     for run in runs.iter().filter(|run| run.region.file.segment().is_some()) {
                         self.count_write(run);
                     }
+                }
+                if let Job::OnDrive(mount, change) = &job
+                    && self.cuts_off_changes
+                    && (matches!(change, DriveJob::Zero(_))
+                        || matches!(change, DriveJob::Refill { runs, .. } if !runs.is_empty()))
+                {
+                    self.cut_off.push((*mount, change.clone()));
+                    continue;
                 }
                 if let Job::Read(ReadJob { regions, .. }) = &job {
                     self.reads += regions.len() as u64;

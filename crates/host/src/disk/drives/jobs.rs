@@ -20,6 +20,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use std::{
     fs::File,
     io::{self, ErrorKind},
+    ops::Range,
     os::unix::fs::FileExt,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Instant,
@@ -86,6 +87,9 @@ impl Device {
                 .append(&run)
                 .map(|()| Done::Written { took: began.elapsed() })
                 .map_err(|error| io_error(run.region.file, error)),
+            DriveJob::Refill { file, runs, lengths } => {
+                self.refill(file, &runs, lengths).map(|()| Done::Ok).map_err(|error| io_error(file, error))
+            }
             DriveJob::Remove(file) => self.remove(file).map(|()| Done::Ok).map_err(|error| io_error(file, error)),
             DriveJob::Zero(regions) => self.zero_all(&regions).map(|()| Done::Ok),
             DriveJob::SetLabel(label) => self
@@ -250,6 +254,26 @@ impl Device {
         // Asked for a piece at a time, ext4 fills its small holes, and an aged drive then seeks every MiB or two.
         let reserve = || Ok(fallocate(&handle, FallocateFlags::KEEP_SIZE, offset_bytes, len_bytes)?);
         self.queue.operate(|| patiently(reserve))?;
+        self.write(&handle, run)?;
+        self.settle(file, &handle)?;
+        if offset_bytes == 0 { self.queue.operate(|| self.folder.sync()) } else { Ok(()) }
+    }
+
+    fn refill(&self, file: FileId, runs: &[Run], lengths: Range<u64>) -> io::Result<()> {
+        self.ahead.lock().forget(file);
+        let handle = self.queue.operate(|| self.folder.to_change(file, false))?;
+        if self.queue.operate(|| handle.metadata())?.len() < lengths.start {
+            return Err(io::Error::other("it is shorter than it was left"));
+        }
+        runs.iter().try_for_each(|run| self.write(&handle, run))?;
+        // Unlike a write or a truncation, this destroys nothing if it takes effect late.
+        let lengthen = || Ok(fallocate(&handle, FallocateFlags::empty(), lengths.start, lengths.end - lengths.start)?);
+        self.queue.operate(|| patiently(lengthen))?;
+        self.settle(file, &handle)
+    }
+
+    fn write(&self, handle: &File, run: &Run) -> io::Result<()> {
+        let Region { offset_bytes, len_bytes, .. } = run.region;
         let mut buffer = self.buffers.take(PIECE_BYTES);
         for start in (0..len_bytes as usize).step_by(PIECE_BYTES) {
             let piece = &mut buffer.as_mut()[..PIECE_BYTES.min(len_bytes as usize - start)];
@@ -257,8 +281,7 @@ impl Device {
             self.queue.give_way();
             self.queue.operate(|| patiently(|| handle.write_all_at(piece, offset_bytes + start as u64)))?;
         }
-        self.settle(file, &handle)?;
-        if offset_bytes == 0 { self.queue.operate(|| self.folder.sync()) } else { Ok(()) }
+        Ok(())
     }
 
     fn settle(&self, file: FileId, handle: &File) -> io::Result<()> {
