@@ -16,7 +16,7 @@ use crate::{
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri, header};
 use oncekv_api::{IDEMPOTENCY_KEY, encode};
 use oncekv_gate::Caller;
-use oncekv_types::{Error, Format, Limit};
+use oncekv_types::{Error, Format, Limit, MAX_KEY_BYTES};
 use policy::Policy;
 use quick_xml::escape::escape;
 use reader::{Fields, Reader};
@@ -33,6 +33,8 @@ use tokio::{sync::Semaphore, time::timeout};
 const MOST_UNSIGNED: usize = 1024;
 const FIELDS_WITHIN: Duration = Duration::from_secs(10);
 
+/// In the field `key`, it stands for the file's name.
+const FILENAME: &str = "${filename}";
 /// These fields stand for the headers of the same names, beside those that describe the object.
 const HEADER_FIELDS: [&str; 5] =
     ["content-md5", "x-amz-acl", "x-amz-server-side-encryption", "x-amz-storage-class", TAGGING];
@@ -69,12 +71,15 @@ impl S3 {
         let caller: &Caller = head.extensions.get().expect("the gate names the caller");
         caller.answer_under(&grant);
         let name = fields.get_mut("key").ok_or_else(|| s3_error!(InvalidArgument, "a form needs the field `key`"))?;
-        *name = name.replace("${filename}", file.name());
+        if name.matches(FILENAME).count() * file.name().len() > MAX_KEY_BYTES {
+            return Err(s3_error!(KeyTooLongError, "a key has at most {MAX_KEY_BYTES} bytes"));
+        }
+        *name = name.replace(FILENAME, file.name());
         let name = name.clone();
         if name.is_empty() {
             return Err(s3_error!(InvalidArgument, "an object's name can't be empty"));
         }
-        caller.remark(format!("a form for {:?}", &name[..name.floor_char_boundary(oncekv_types::MAX_KEY_BYTES)]));
+        caller.remark(format!("a form for {:?}", &name[..name.floor_char_boundary(MAX_KEY_BYTES)]));
         let sizes = Policy::parse(&fields["policy"])?.check(bucket, &fields, self.store.gate.time_of_day())?;
         let redirect = redirect(&fields)?;
         address.refuse_if_ambiguous(&self.store).await?;

@@ -66,6 +66,7 @@ async fn a_form_stores_nothing_that_its_policy_does_not_allow() {
     }
     let timed = |seconds_left| form(&server, &policy(seconds_left, USUAL), &[key, file]);
     for (request, outcome) in [
+        (form(&server, &policy(60, USUAL), &[("key", &"${filename}".repeat(500)), file]), "400 KeyTooLongError"),
         (timed(-5), "403 AccessDenied"),
         (timed(8 * 86_400), "400 InvalidPolicyDocument"),
         (timed(60).tamper(|body| body.replacen("eyJ", "ICB7I", 1)), "403 SignatureDoesNotMatch"),
