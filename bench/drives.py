@@ -22,6 +22,8 @@ FLASH_SHARE = 0.03
 MEAN_BYTES = 150_000
 # The seconds of a steady phase that are left out, while the disks begin to charge.
 WARM_UP_S = 2
+# Until a node has forgotten a load, copies keep to their budget beside saves.
+REST_S = 10
 
 
 class Rig(Cluster):
@@ -259,6 +261,7 @@ def a_loss(rig: Rig) -> Figures:
     empty(rig.drives[0].path)
     while rig.status()["health"] == "healthy":
         time.sleep(0.1)
+    time.sleep(REST_S)
     rig.charge()
     rig.label(0, rig.drives[0])
     before = rig.totals()

@@ -16,7 +16,7 @@ use crate::{
 };
 use oncekv_storage::disk::{Absence, Drive, DriveJob, Mount, MountId, Purpose};
 use std::{
-    io,
+    io, mem,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -101,7 +101,10 @@ impl Bay {
             if self.ticks - began <= HUNG_TICKS {
                 return;
             }
-            self.mount = Err(Absence::Failed("it does not answer".into()));
+            let absence = Absence::Failed("it does not answer".into());
+            if mem::replace(&mut self.mount, Err(absence.clone())).err() != Some(absence) {
+                tracing::warn!(drive = %self.path.display(), "a drive does not answer");
+            }
         }
         if self.probes.len() < MOST_PROBES {
             let ((sender, found), path, prober) = (channel(), self.path.clone(), prober.clone());
@@ -117,8 +120,9 @@ impl Bay {
         let mut heard = Vec::new();
         self.probes.retain(|(_, found)| found.try_recv().map(|found| heard.push(found)) == Err(TryRecvError::Empty));
         for found in heard {
-            if self.mount.is_ok() {
-                break;
+            // A probe that hangs keeps the lock, and so fails the later ones.
+            if self.mount.is_ok() || (matches!(found, Err(Absence::Failed(_))) && !self.probes.is_empty()) {
+                continue;
             }
             let failed = |error: io::Error| Absence::Failed(error.to_string());
             let mount = found.and_then(|device| Mounted::new(device).map_err(failed));
