@@ -5,7 +5,10 @@ use crate::{
     folder::Folder,
 };
 use anyhow::{Context, Result};
-use oncekv_storage::{Inspection, Remnant, disk::DiskError};
+use oncekv_storage::{
+    Inspection, Remnant,
+    disk::{Disk, DiskError},
+};
 use serde::Serialize;
 use std::{
     fs::{DirBuilder, File},
@@ -27,14 +30,21 @@ pub fn witness_path(path: &Path) -> Result<PathBuf> {
     Ok(crate::disk::witness_path(Folder::visit(path)?.identity.disk))
 }
 
-/// Damage is part of the report. `progress` is told the bytes checked so far.
-pub fn inspect(path: &Path, progress: impl Fn(u64)) -> Result<FolderReport> {
+fn open(folder: &Folder, drives: &[PathBuf]) -> Result<StoppedDisk, DiskError> {
+    let disk = StoppedDisk::open(&folder.path, folder.identity.disk)?;
+    drives.iter().for_each(|drive| disk.watch_drive(&drive.to_string_lossy(), true));
+    Ok(disk)
+}
+
+/// Damage is part of the report. `progress` is told the bytes checked so far. Drives are looked for at `drives`, and then where
+/// they were last seen.
+pub fn inspect(path: &Path, drives: &[PathBuf], progress: impl Fn(u64)) -> Result<FolderReport> {
     let folder = Folder::visit(path)?;
     let mut found = Inspection::default();
     if folder.identity.charter.is_some() {
         let mut run = || {
             RealDisk::inspect_index(path)?.into_iter().for_each(|fault| found.note_fault(fault));
-            found.run(&StoppedDisk::open(path, folder.identity.disk)?, |so_far| progress(so_far.live_bytes))
+            found.run(&open(&folder, drives)?, |so_far| progress(so_far.live_bytes))
         };
         match run() {
             Err(damage @ (DiskError::IndexDamaged(_) | DiskError::Unreadable(_))) => found.note_fault(damage),
@@ -58,9 +68,9 @@ pub struct Saved {
 }
 
 /// Copies into a new folder what is left of the values whose rows the index has lost, with or without their keys.
-pub fn save_remnants(path: &Path, to: &Path) -> Result<Saved> {
+pub fn save_remnants(path: &Path, drives: &[PathBuf], to: &Path) -> Result<Saved> {
     let folder = Folder::visit(path)?;
-    let disk = StoppedDisk::open(path, folder.identity.disk)?;
+    let disk = open(&folder, drives)?;
     DirBuilder::new().mode(0o700).create(to).with_context(|| format!("cannot make {}", to.display()))?;
     let mut list = BufWriter::new(File::create_new(to.join("keys.jsonl"))?);
     let mut saved = Saved::default();

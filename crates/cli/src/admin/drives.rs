@@ -12,6 +12,10 @@ pub fn finding(node: &NodeStatus, drive: &DriveMetrics) -> Option<(String, Optio
     let (name, path, live) = (&node.name, printable(&drive.path), bytes(drive.live_bytes));
     let init = format!("`oncekv init --config FILE --drive {path}");
     let (cause, step) = match &drive.problem {
+        None if drive.is_leaving && !has_room_for_leavers(node) => {
+            let problem = format!("{name} can't empty the drive {path}: its other drives have no room for {live}");
+            return Some((problem, Some(format!("list {path} on {name} again, add a drive there, or drain the node"))));
+        }
         None if drive.is_leaving => {
             let problem = format!("{name} is emptying the drive {path}, with {live} left");
             return Some((problem, Some(format!("leave {path} mounted on {name} until it is no longer listed"))));
@@ -41,6 +45,13 @@ pub fn finding(node: &NodeStatus, drive: &DriveMetrics) -> Option<(String, Optio
     };
     let step = step.filter(|_| !drive.is_leaving).map(|step| format!("on {name}, {step}"));
     Some((format!("The drive {path} of {name} is {}: {cause}{values}", drive.state.name()), step))
+}
+
+/// Live values fill a drive to nine tenths.
+fn has_room_for_leavers(node: &NodeStatus) -> bool {
+    let up = || node.metrics.disk.drives().iter().filter(|drive| drive.state == DriveState::Up);
+    let room_bytes: u64 = up().filter(|drive| !drive.is_leaving).map(|drive| drive.capacity_bytes / 10 * 9).sum();
+    up().map(|drive| drive.live_bytes).sum::<u64>() <= room_bytes
 }
 
 /// `None` if no node has drives.

@@ -257,6 +257,8 @@ mod tests {
             node.metrics.disk.tiers = Some(tiers.into());
         }
         insta::assert_snapshot!(render(&status));
+        status.nodes[1].metrics.disk.tiers.as_mut().unwrap().drives[0] = drive("/hdd/1", Up, None);
+        assert!(render(&status).contains("n2 is emptying the drive /hdd/2, with 700.0 MB left"));
         let many = &mut status.nodes[0].metrics.disk.tiers.as_mut().unwrap().drives;
         many.extend(vec![drive("/hdd/3", Up, None); 40]);
         assert!(render(&status).contains("41 drives") && !render(&status).contains("/hdd/3"));

@@ -9,6 +9,9 @@ use std::path::PathBuf;
 pub struct Options {
     /// The node's data folder. Nothing in it is changed
     dir: PathBuf,
+    /// Where its drives are, if not where the node last saw them
+    #[arg(long, value_name = "FOLDER", num_args = 1..)]
+    drive: Vec<PathBuf>,
     /// Instead of checking, copy into this new folder what is left of the values that a damaged index has lost
     #[arg(long, value_name = "FOLDER")]
     save_lost: Option<PathBuf>,
@@ -17,7 +20,7 @@ pub struct Options {
 impl Options {
     pub fn run(self, json: bool) -> Result<()> {
         if let Some(to) = &self.save_lost {
-            let saved = oncekv_host::save_remnants(&self.dir, to)?;
+            let saved = oncekv_host::save_remnants(&self.dir, &self.drive, to)?;
             let mut text = format!("Saved {}; keys.jsonl names their keys", counted(saved.pieces, "piece"));
             if saved.unnamed_bytes > 0 {
                 let size = bytes(saved.unnamed_bytes);
@@ -26,7 +29,7 @@ impl Options {
             return say(if json { serde_json::to_string(&saved)? } else { text });
         }
         let bar = progress("{spinner} checked {decimal_bytes}, at {decimal_bytes_per_sec}");
-        let report = oncekv_host::inspect(&self.dir, |checked| bar.set_position(checked))?;
+        let report = oncekv_host::inspect(&self.dir, &self.drive, |checked| bar.set_position(checked))?;
         drop(bar);
         say(if json { serde_json::to_string(&report)? } else { describe(&report).join("\n") })?;
         ensure!(report.found.faults == 0, "the folder is damaged. Start the node, and its peers will repair it");

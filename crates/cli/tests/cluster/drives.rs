@@ -119,6 +119,9 @@ fn a_lone_node_keeps_its_values_while_drives_are_added_exchanged_and_removed() {
     load(&cluster);
     cluster.stop();
     assert!(cluster.run("inspect data/n1").text().starts_with("INTACT"));
+    fs::rename(cluster.path("data/n1-drive1"), cluster.path("data/aside")).unwrap();
+    assert!(!cluster.run("inspect data/n1").ok && cluster.run("inspect data/n1 --drive data/aside").ok);
+    fs::rename(cluster.path("data/aside"), cluster.path("data/n1-drive1")).unwrap();
     cluster.run("init --config data/n1.toml --drive data/n1-drive1 --erase").fails_with("last copy");
 
     for (from, to) in [("n1-drive1", "aside"), ("n1-drive2", "n1-drive1"), ("aside", "n1-drive2")] {

@@ -96,14 +96,14 @@ async fn a_stopped_nodes_folder_can_be_checked() {
     let plan = Plan::new(1);
     let (hosts, dir) = (plan.start().await, &plan.nodes[0].dir);
     save(&hosts[0]).await;
-    assert_says(&inspect(dir, drop).unwrap_err().to_string(), "in use");
+    assert_says(&inspect(dir, &[], drop).unwrap_err().to_string(), "in use");
     stop_all(&hosts).await;
-    let found = inspect(dir, drop).unwrap().found;
+    let found = inspect(dir, &[], drop).unwrap().found;
     assert!(found.faults == 0 && found.live_bytes >= SIZES.iter().sum::<usize>() as u64, "{found:?}");
 
     files(dir, "log").iter().for_each(|segment| fs::write(segment, vec![1; 1 << 20]).unwrap());
-    let found = inspect(dir, drop).unwrap().found;
+    let found = inspect(dir, &[], drop).unwrap().found;
     assert!(found.faults == 3 && found.examples[0].starts_with("\"doc/150000\": "), "{found:?}");
     tables(&plan.nodes[0]).iter().for_each(|table| fs::remove_file(table).unwrap());
-    assert_says(&inspect(dir, drop).unwrap().found.examples[0], "the index is damaged");
+    assert_says(&inspect(dir, &[], drop).unwrap().found.examples[0], "the index is damaged");
 }
