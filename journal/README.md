@@ -14,6 +14,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The log's layout](log-layout.md) | Headers go into a ring, and values into whatever blocks are free |
 | [Cleanup](cleanup.md) | New values take dead values' blocks, so nothing has to be copied |
 | [Drives](drives.md) | Cold values move to hard disks within a node. Dead space there is refilled, and files' lengths show what is old |
+| [Threads and deadlines for drives](drive-threads.md) | How a hung drive is contained, and how gets, moves and scans share an arm |
 | [Batching and holes](batching-and-holes.md) | How to spend a disk's operations. **Partly superseded** by [small records](small-records.md) |
 | [Small records](small-records.md) | Shared blocks, joined holes, and sorting under traffic |
 | [The time of a batch](batch-time.md) | Durable writes, and zeros ahead of the log |

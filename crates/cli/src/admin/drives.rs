@@ -31,7 +31,7 @@ pub fn finding(node: &NodeStatus, drive: &DriveMetrics) -> Option<(String, Optio
         ),
         Some(DriveProblem::Duplicate) => (
             "the drive there is a copy of another in use".into(),
-            Some(format!("mount the right drive; or, to use this one as a new drive, {init} --erase`")),
+            Some(format!("mount the right drive; or, to use this one as a new drive, wipe it and run {init}`")),
         ),
         Some(DriveProblem::Replaced) => ("another drive has its path".into(), None),
         Some(DriveProblem::Failed(cause)) => {

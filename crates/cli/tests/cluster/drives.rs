@@ -6,6 +6,7 @@ use crate::{
     harness::{Cluster, until},
     http::kv,
 };
+use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 use std::{fs, path::Path};
 
@@ -81,8 +82,13 @@ fn a_drive_that_is_unmounted_is_waited_for_and_a_new_one_in_its_place_is_filled_
     read_all(&cluster);
     assert!(cluster.run("status").text().starts_with("DEGRADED") && !cluster.run("node can-stop n2").ok);
     assert!(cluster.node(1).get("/metrics").text().contains("n1-drive1\",state=\"away\"} 1"));
-    // This fails unless the mount point is still empty.
+    // The rename fails unless the mount point is still empty. The pause keeps the node from locking the drive again.
+    kill_process(cluster.pid(1), Signal::STOP).unwrap();
     fs::rename(&aside, &drive).unwrap();
+    let erased = cluster.run("init --config data/n1.toml --drive data/n1-drive1 --erase");
+    kill_process(cluster.pid(1), Signal::CONT).unwrap();
+    erased.fails_with("last copy");
+    assert!(cluster.run("init --config data/n1.toml --drive data/n1-drive1").text().starts_with("Nothing to do"));
     until_healthy_with(&cluster, &["n1-drive1 up", "n1-drive2 up"]);
 
     unmount();

@@ -81,7 +81,7 @@ async fn it_writes_nothing_but_the_index_the_identity_and_the_mark() {
     sample.finish().await;
     assert!(has_raised_mark(&sample.config.dir).unwrap());
     assert!(others() == before && before.iter().any(|(name, _)| name.ends_with(".sorted")));
-    let report = crate::inspect(&sample.config.dir, drop).unwrap().found;
+    let report = crate::inspect(&sample.config.dir, &[], drop).unwrap().found;
     assert!(report.keys > 1000 && report.faults == 0, "{report:?}");
 }
 

@@ -64,12 +64,12 @@ async fn an_unreadable_index_is_refilled_but_one_that_is_only_out_of_reach_is_ke
     replace_with_link(&table, &table);
     assert_says(&failure(victim).await, "symbolic links");
     fs::rename(&aside, &table).unwrap();
-    assert_eq!(inspect(&victim.dir, drop).unwrap().found.faults, 0);
+    assert_eq!(inspect(&victim.dir, &[], drop).unwrap().found.faults, 0);
 
     ["a", "b"]
         .iter()
         .for_each(|side| replace_with_link(&victim.dir.join("index/manifest").with_extension(side), BAD_SECTOR));
-    assert_says(&inspect(&victim.dir, drop).unwrap().found.examples[0], "Input/output error");
+    assert_says(&inspect(&victim.dir, &[], drop).unwrap().found.examples[0], "Input/output error");
     hosts[2] = start(victim).await.unwrap();
     healthy(&hosts[2], 3).await;
     hosts[0].stop().await;

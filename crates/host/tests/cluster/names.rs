@@ -28,7 +28,7 @@ async fn a_retired_folder_stays_out_though_its_successor_is_down_and_its_mark_is
     let error = start(old).await.err().expect("it has taken its name back");
     assert!(error.is::<StaysOut>(), "{error}");
     assert_says(&error.to_string(), "written off: another folder has replaced it");
-    assert_eq!(inspect(&old.dir, drop).unwrap().found.faults, 0);
+    assert_eq!(inspect(&old.dir, &[], drop).unwrap().found.faults, 0);
 
     fs::remove_file(old.dir.join("written-off")).unwrap();
     assert_says(&failure(old).await, "written off");

@@ -6,7 +6,7 @@ use crate::{
     disk::{self, StoppedDisk},
     errors::retry_while,
     files::sync_folder,
-    folder::{lock, read_identity},
+    folder::read_identity,
 };
 use anyhow::{Context, Result, bail, ensure};
 use oncekv_storage::{disk::Label, owns_drive};
@@ -19,9 +19,9 @@ use std::{
 };
 
 /// A running node lets go of a drive that was wiped at its next check.
-const LOCK_PATIENCE: Duration = Duration::from_secs(4);
+const PATIENCE: Duration = Duration::from_secs(4);
 
-/// Returns false if it has a new label already. `erase` allows deleting the values that it holds.
+/// Returns false if the node can use it as it is. `erase` allows deleting values that this data folder doesn't know.
 pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {
     let shown = path.display();
     let real = |path: &Path| path.canonicalize().or_else(|_| absolute(path)).ok();
@@ -35,25 +35,32 @@ pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {
         made => made.and_then(|()| sync_folder(&path.join(".."))).with_context(|| format!("cannot make {shown}"))?,
     }
 
-    let (folder, began) = (DriveFolder::open(path).with_context(|| format!("cannot open {shown}"))?, Instant::now());
-    let is_busy = |error: &io::Error| error.kind() == ErrorKind::WouldBlock && began.elapsed() < LOCK_PATIENCE;
+    let (folder, failed) =
+        (DriveFolder::open(path).with_context(|| format!("cannot open {shown}"))?, || format!("cannot read {shown}"));
+    let label = folder.label().with_context(failed)?;
+    // The lock can't tell: a node lets go of its drive while that is away.
+    if label.filter(|label| label.owner.is_some()).map_or(Ok(false), |label| is_own(config, &label))? {
+        ensure!(
+            !erase,
+            "{shown} is one of {}'s drives, and may hold a value's last copy; to empty it, take it off the list",
+            config.name
+        );
+        return Ok(false);
+    }
+    let began = Instant::now();
+    let is_busy = |error: &io::Error| error.kind() == ErrorKind::WouldBlock && began.elapsed() < PATIENCE;
     retry_while(is_busy, || folder.lock()).with_context(|| format!("{shown} is left as it is"))?;
-    let failed = || format!("cannot read {shown}");
-    let (label, names) = (folder.label().with_context(failed)?, folder.names().with_context(failed)?);
+    ensure!(folder.label().with_context(failed)? == label, "the label of {shown} has just changed; try again");
+    let names = folder.names().with_context(failed)?;
     if let Some(name) = names.iter().find(|name| cold_file(name).is_none()) {
         bail!("{shown} holds {name:?}, which is not a drive's; use an empty folder");
     }
     let advice = "if `oncekv status` shows that no value on it is needed, add --erase";
     match label.map(|label| label.owner) {
         Some(None) if names.is_empty() => return Ok(false),
-        Some(Some(_)) => ensure!(erase, "{shown} is a node's drive already; {advice}"),
+        Some(Some(_)) => ensure!(erase, "{shown} is a drive of another data folder; {advice}"),
         _ => ensure!(erase || names.is_empty(), "{shown} holds values, but no label says whose; {advice}"),
     }
-    ensure!(
-        !label.map_or(Ok(false), |label| is_needed(config, &label))?,
-        "{shown} is one of {}'s drives, and may hold a value's last copy; to empty it, take it off the list",
-        config.name
-    );
     disk::check_writes_in_place(path)?;
     disk::check_requirements(path)?;
     // The new label comes last, so that it never stands beside another's files.
@@ -66,10 +73,12 @@ pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {
     Ok(true)
 }
 
-/// By a stopped node. A running one has locked each drive that it can use.
-fn is_needed(config: &Config, label: &Label) -> Result<bool> {
-    let Some(identity) = read_identity(&config.dir)?.filter(|it| it.charter.is_some()) else { return Ok(false) };
-    let Ok(_lock) = lock(&config.dir) else { return Ok(false) };
-    let owns = StoppedDisk::open(&config.dir, identity.disk).and_then(|disk| owns_drive(&disk, label));
-    owns.with_context(|| format!("cannot tell which drives {} has", config.dir.display()))
+/// By the last checkpoint, which names a drive before any value is written there. The node may be running.
+fn is_own(config: &Config, label: &Label) -> Result<bool> {
+    let identity = read_identity(&config.dir)?.filter(|identity| identity.charter.is_some());
+    let (Some(identity), began) = (identity, Instant::now()) else { return Ok(false) };
+    let owns = || StoppedDisk::open(&config.dir, identity.disk).and_then(|disk| owns_drive(&disk, label));
+    // A merge may remove a table just as it is to be opened.
+    retry_while(|_| began.elapsed() < PATIENCE, owns)
+        .with_context(|| format!("cannot tell which drives {} has", config.dir.display()))
 }
