@@ -55,12 +55,15 @@ impl Collections {
         Self { sweep_parts, runs: Mutex::default() }
     }
 
-    fn find_or_begin(&self, Asked { purge, prefix }: Asked, service: &Arc<dyn Service>) -> Collection {
+    fn find_or_begin(&self, Asked { purge, prefix }: Asked, api: &Api) -> Collection {
         let mut runs = self.runs.lock().expect("no holder panics");
         if let Some((_, run)) = runs.iter().find(|(other, _)| *other == purge) {
             return run.clone();
         }
-        let run = collect((self.sweep_parts)(prefix.clone()), service.clone(), prefix).boxed().shared();
+        // A copy gets a moved value anew, and nothing ties the pieces that have its old name to this prefix.
+        let copy =
+            api.access.known_copies().into_keys().find(|copy| prefix.as_ref().is_some_and(|it| it.starts_with(copy)));
+        let run = collect((self.sweep_parts)(prefix.clone()), api.service.clone(), copy.or(prefix)).boxed().shared();
         tokio::spawn(run.clone());
         runs.truncate(KEPT - 1);
         runs.push_front((purge, run.clone()));
@@ -93,7 +96,7 @@ impl Api {
             Body::All(purge) => Asked { purge, prefix: None },
             Body::Some(asked) => asked,
         };
-        let run = self.collections.find_or_begin(asked, &self.service);
+        let run = self.collections.find_or_begin(asked, self);
         let ended = tokio::time::timeout(POLL_FOR, run).await;
         Ok(body::json(&ended.unwrap_or_else(|_| PurgeProgress::UnderWay("deleting unused pieces".into()))))
     }

@@ -83,12 +83,13 @@ pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Re
     };
     let old_names = moves.iter().flatten().flatten().map(|name| name.from.clone()).collect();
     outcome.problems.extend(carrier.collect_pieces(&old_names).await.err().map(Problem::Pieces));
+    drop_bases(carrier, prefix.clone(), &old_names, &mut outcome).await?;
+    // The next purge must find the old names again, if this one may leave any.
     let erased = match moves {
-        Ok(moves) if !carrier.has_bounds_left() => erase_moves(carrier, moves).await,
+        Ok(moves) if outcome.problems.is_empty() && !carrier.has_bounds_left() => erase_moves(carrier, moves).await,
         other => other.map(drop),
     };
     outcome.problems.extend(erased.err().map(Problem::OldNames));
-    drop_bases(carrier, prefix.clone(), &mut outcome).await?;
     // A node that joins meanwhile may copy names before any other node knows of the purge. Later ones are told of it.
     let mut seen = BTreeSet::new();
     loop {
@@ -174,11 +175,24 @@ async fn erase_moves(carrier: &mut impl Carrier, rounds: Vec<Vec<MoveName>>) -> 
     Ok(())
 }
 
-async fn drop_bases(carrier: &mut impl Carrier, prefix: Option<Key>, outcome: &mut Outcome) -> Result<(), String> {
+fn common_prefix(keys: &BTreeSet<Key>) -> Option<Key> {
+    let (first, last) = (keys.first()?.name(), keys.last()?.name());
+    let shared = first.chars().zip(last.chars()).take_while(|(one, other)| one == other).map(|(one, _)| one);
+    Some(Key::new(Space::User, &String::from_iter(shared)))
+}
+
+async fn drop_bases(
+    carrier: &mut impl Carrier,
+    prefix: Option<Key>,
+    old_names: &BTreeSet<Key>,
+    outcome: &mut Outcome,
+) -> Result<(), String> {
     let (ranges, at_once) = carrier.spans().await?;
     let mut wanted = vec![(Span::all(), true)];
     if let Some(prefix) = prefix {
-        let covered = carrier.spans_of(&prefix).into_iter().chain(keys_under(&prefix));
+        // The parts of an upload have left receipts that name its object.
+        let named = common_prefix(old_names).into_iter().chain([prefix.clone()]).flat_map(|it| carrier.spans_of(&it));
+        let covered = named.chain(keys_under(&prefix));
         wanted = covered.map(|span| (span, true)).chain([(Span::prefix(Key::new(Space::User, "")), false)]).collect();
     }
     carrier.show("storing deltas whole".into());

@@ -26,6 +26,11 @@ impl FolderDigest {
         Self(digests)
     }
 
+    /// For one key by itself. Any span that has the key `ada` lies in a folder above `ada/`.
+    pub fn of_key(key: &Key) -> Self {
+        Self::around(&Span::prefix(Key::from_raw(&[key.raw(), b"/"].concat())))
+    }
+
     /// Whether either may be within the other.
     fn meets(&self, other: &Self) -> bool {
         self.0.iter().zip(other.0).all(|(&one, other)| one == other || one == 0 || other == 0)

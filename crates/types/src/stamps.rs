@@ -173,6 +173,9 @@ pub struct RowHorizons {
     /// The same for the record of a [move](crate::Move).
     #[cbor(n(3), default, skip_if = "is_default")]
     pub has_moves: bool,
+    /// See [`Stamps::last_copied_delete`].
+    #[cbor(n(4), default, skip_if = "is_default")]
+    pub last_copied_delete: Stamp,
 }
 
 impl RowHorizons {
@@ -182,6 +185,7 @@ impl RowHorizons {
             staged: self.staged.max(other.staged),
             has_staged: self.has_staged || other.has_staged,
             has_moves: self.has_moves || other.has_moves,
+            last_copied_delete: self.last_copied_delete.max(other.last_copied_delete),
         }
     }
 }
@@ -230,6 +234,16 @@ impl Stamps {
     /// The entry that is being applied leaves the record of a move.
     pub fn note_move(&mut self) {
         self.row_horizons = Some(RowHorizons { has_moves: true, ..self.row_horizons() });
+    }
+
+    /// No later tombstone is of a delete that a copy has installed. Such a one may have been a move, and has no record.
+    pub fn last_copied_delete(&self) -> Stamp {
+        self.row_horizons().last_copied_delete
+    }
+
+    /// The entry that is being applied installs a delete.
+    pub fn note_copied_delete(&mut self) {
+        self.row_horizons = Some(RowHorizons { last_copied_delete: self.last, ..self.row_horizons() });
     }
 
     /// Whether a key may have kept or staged rows.

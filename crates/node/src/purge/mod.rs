@@ -31,9 +31,11 @@ pub async fn step(
     let mut end = part.end.clone();
     if is_covered {
         end = leader.installs.drop_outside_copies(cx, part.clone()).await?;
-        if end == span.start {
-            return Ok((Step { keys: 0, next: end }, VersionsLeft::default()));
-        }
+    } else if let Some(next) = old_names::erase_copied_deletes(cx, part.clone()).await? {
+        end = next;
+    }
+    if end == span.start {
+        return Ok((Step { keys: 0, next: end }, VersionsLeft::default()));
     }
     for kind in RowKind::ALL.iter().filter(|_| is_covered) {
         let part = Span { start: part.start.clone(), end };

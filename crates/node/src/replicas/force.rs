@@ -190,8 +190,15 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         has_had_tombstones: true,
         has_had_expiries: true,
         has_kept,
-        row_horizons: (known.tracks_histories() || env.formats.active() >= oncekv_types::Format::SEVENTH)
-            .then_some(oncekv_types::RowHorizons { history: last, staged: last, has_staged, has_moves: true }),
+        row_horizons: (known.tracks_histories() || env.formats.active() >= oncekv_types::Format::SEVENTH).then_some(
+            oncekv_types::RowHorizons {
+                history: last,
+                staged: last,
+                has_staged,
+                has_moves: true,
+                last_copied_delete: known.last_copied_delete(),
+            },
+        ),
         greatest_order: greatest_order.filter(|order| *order >= last),
         // With any serial, a leader reads the rules before it takes a write.
         rules: match crate::env::revived_rules::must_stay_noted(known.rules, env) {

@@ -226,6 +226,9 @@ impl Applying<'_> {
                 self.install_row(&at, &to, first_stamps.get(&item.first_version()).copied())?;
                 continue;
             }
+            if !is_dropped {
+                self.replicas.at(self.range).stamps.note_copied_delete();
+            }
             for gone in [Some(&at), (!is_dropped).then_some(&to)].into_iter().flatten() {
                 self.env.store.view().item(gone)?.iter().for_each(|record| self.delete(gone, record));
             }

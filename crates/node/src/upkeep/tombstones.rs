@@ -57,9 +57,9 @@ pub async fn erase_some(cx: &Cx, span: Span, is_due: impl Fn(&Tombstone) -> bool
         cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, step_keys, is_due))).await??;
     // What follows may wait for a merge, whose replaced tables this would keep.
     drop(view);
-    // The purge of `ada/` takes the key `ada` by itself. Any span that has that key lies in a folder above `ada/`.
+    // The purge of `ada/` takes the key `ada` by itself.
     let folder = match due.iter().all(|(key, _)| *key == start || *key == start.history_tombstone()) {
-        true => FolderDigest::around(&Span::prefix(Key::from_raw(&[start.raw(), b"/"].concat()))),
+        true => FolderDigest::of_key(&start),
         false => around,
     };
     erase_listed(cx, &start, due, folder).await.map(|()| next)

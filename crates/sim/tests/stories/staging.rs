@@ -340,6 +340,27 @@ fn no_date_that_a_client_has_read_at_a_copy_holds_for_the_next_value_there() {
 }
 
 #[test]
+fn the_purge_of_a_prefix_at_a_copy_erases_the_old_name_of_a_value_that_its_source_has_moved_there() {
+    tell(Shape::default(), |cluster| {
+        let old = (key(&copied("inbox/diagnosis")), None);
+        stage_value(cluster, 1, "inbox/diagnosis", 1);
+        install(cluster, 1);
+        stage(cluster, 2, &old, None);
+        stage_value(cluster, 2, "account/note", 2);
+        install(cluster, 2);
+        assert_eq!(cluster.purge(Some(key(&copied("account/")))).problems, []);
+        assert_eq!(cluster.holders(b"diagnosis"), [0; 0]);
+
+        // A client's own deletes keep their tombstones.
+        let mut reader = reader_of(cluster, "front-other/");
+        version(cluster.put(0, "front-other/a", 100));
+        cluster.delete(0, "front-other/a").unwrap();
+        cluster.purge(Some(key(&copied("account/"))));
+        cluster.pass(0, &mut reader).unwrap();
+    });
+}
+
+#[test]
 fn nothing_is_staged_or_installed_before_format_7() {
     let mut shape = Shape::default();
     shape.settings.release.newest_format = Format::SIXTH;

@@ -48,7 +48,8 @@ fn staged_rows() {
     let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"\n"[..].into(), checksum: Some(3) };
     let versioning = Some(VersionInfo { order, staged, ..VersionInfo::default() }.into());
     golden.record(Item { tail: Some(tail.into()), versioning, ..item() });
-    let row_horizons = Some(RowHorizons { history: Stamp(1), staged: Stamp(3), has_staged: true, has_moves: false });
+    let row_horizons =
+        Some(RowHorizons { history: Stamp(1), staged: Stamp(3), has_staged: true, ..Default::default() });
     golden.record(Stamps { row_horizons, greatest_order: Some(Stamp(2)), ..Stamps::default() });
     golden.record(VersionInfo { first_stamp: Some(Stamp(4)), ..VersionInfo::default() });
     insta::assert_snapshot!(golden);

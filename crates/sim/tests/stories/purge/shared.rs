@@ -110,6 +110,20 @@ fn the_purge_of_a_prefix_follows_a_value_through_names_that_were_put_again_and_e
 }
 
 #[test]
+fn the_purge_of_old_names_that_are_in_no_folder_ends_no_folder_s_points() {
+    tell(Shape::default(), |cluster| {
+        let mut readers = ["front-other/", "front-"].map(|prefix| Reader::new(Span::prefix(key(prefix))));
+        ["front-1.tmp", "front-2.tmp"].into_iter().for_each(|name| _ = save(cluster, name, b"text"));
+        readers.iter_mut().for_each(|reader| _ = cluster.pass(0, reader).unwrap());
+        let moves = vec![rename("front-1.tmp", "front-account/1"), rename("front-2.tmp", "front-account/2")];
+        applied(cluster.call(0, batch(moves)));
+        purge_under(cluster, Some(key("front-account/")));
+        assert_eq!(holders(cluster, b".tmp"), [0; 0]);
+        assert_eq!(readers.map(|mut reader| cluster.pass(0, &mut reader).is_ok()), [true, false]);
+    });
+}
+
+#[test]
 fn the_purge_of_a_prefix_erases_a_draft_that_left_it_as_a_base_and_spares_other_deltas() {
     tell(Shape::default(), |cluster| {
         let mut text = random_bytes(cluster, 60_000);
