@@ -47,6 +47,9 @@ Writing over holes goes through one file from front to back, so the arm only pas
 
 The store *refills*, and copies only the files that it may not refill. With `refill_below_percent: 0` it only copies. Punching is not built into it.
 
+In the store, with one node and four such drives, even overwrites at 75% full took 53 MB/s for each drive after three turnovers, and wrote 1.00 bytes there
+(`bench/drives.py overwrites --nodes 1 --turnovers 3`, one run on a busy machine). By copying it had taken 21 MB/s, and 28 once each step reserved its space first.
+
 What refilling costs: a file is no longer in key order, a blob may lie in a few neighbouring holes, and shingled disks take such writes badly. The disk here has no cache, and charges
 nothing for a write that just misses its turn. No real hard disk has been measured.
 
@@ -73,7 +76,7 @@ answers right, and the scrub finds the rest.
 
 A file that the accounts don't know is nearly always dead: a crash came before its checkpoint. The first version removed those as soon as the node lacked nothing. But an old flash of a single node lacks nothing, as far as it can know, and
 removed within a second what the current flash needed. Now they stay until room is short, or a purge. Each checkpoint sets four file numbers aside, so a higher one proves that the flash is old, as
-over four longer files suggest. Such a drive is *ahead*, and nothing on it is removed or written over until a full flash has no other way out. While the node is known to have lost batches, not even then.
+over four longer files suggest. Such a drive is *ahead*, and nothing on it is removed or written over until the other drives are full, or a full flash has no other way out. While the node is known to have lost batches, not even then.
 
 A drive that is taken off the list is only read. A copy of the data folder remembers the original's paths, and would have emptied the original's drives.
 

@@ -36,7 +36,7 @@ pub enum Removal {
     Emptied,
     /// Unknown ones too, with the same exception: room is getting short, and the node lacks nothing.
     Unknown,
-    /// Even there: no blob can leave a full flash, or the node lacks nothing and is being purged.
+    /// Even there: no blob can leave a full flash, or the node lacks nothing, and is being purged or has filled its other drives.
     All,
 }
 

@@ -260,6 +260,14 @@ impl Drives {
         self.accounts.iter().filter(|drive| drive.takes_blobs()).fold(DriveRoom::default(), add)
     }
 
+    /// Whether some are ahead of the flash, and so use none of their dead space, while live blobs have filled the others.
+    pub fn are_full_but_for_those_ahead(&self, files: &ColdFiles, settings: &ColdSettings) -> bool {
+        let mut others = self.accounts.iter().filter(|drive| drive.takes_blobs() && !drive.known.is_ahead).peekable();
+        self.accounts.iter().any(|drive| drive.known.is_ahead)
+            && others.peek().is_some()
+            && others.all(|drive| drive.live_bytes(files) >= drive.usable_bytes(settings))
+    }
+
     /// What live blobs may fill on those that stay, even if they are away.
     pub fn usable_bytes(&self, settings: &ColdSettings) -> u64 {
         let staying = self.accounts.iter().filter(|drive| !drive.is_leaving && drive.state() != DriveState::Lost);

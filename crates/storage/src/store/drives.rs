@@ -134,6 +134,7 @@ impl Store {
     }
 
     pub(super) fn removal(&self, is_purging: bool) -> Removal {
+        let (drives, files, settings) = (&self.cold.drives, &self.space.cold, &self.settings.cold);
         match () {
             () if !self.is_tidy || self.is_mending() || self.keeps_unlisted() || !self.loss.is_empty() => {
                 Removal::Nothing
@@ -141,8 +142,8 @@ impl Store {
             () if self.lost_batches => Removal::Emptied,
             () if self.needs_drives_room() => Removal::All,
             () if self.lacks_values() => Removal::Emptied,
-            () if is_purging => Removal::All,
-            () if self.cold.drives.room(&self.space.cold, &self.settings.cold).is_short() => Removal::Unknown,
+            () if is_purging || drives.are_full_but_for_those_ahead(files, settings) => Removal::All,
+            () if drives.room(files, settings).is_short() => Removal::Unknown,
             () => Removal::Emptied,
         }
     }

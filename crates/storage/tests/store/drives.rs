@@ -453,6 +453,21 @@ fn an_old_flash_takes_the_room_of_later_files_once_it_needs_that() {
 }
 
 #[test]
+fn one_drive_that_is_ahead_of_the_flash_is_used_again_once_the_others_are_full() {
+    let (mut node, later) = (Node::aged(true), FileId::from_name("001-00009000.cold").unwrap());
+    node.bays(|bays| bays.at("/b").files.insert(later, vec![0; 4096]));
+    node.rig.checkpoint();
+    node.restart();
+    node.overwrite(100);
+    assert!(node.files().contains(&later));
+    for _ in 0..20 {
+        node.overwrite(100);
+        assert!(node.drives().iter().all(|drive| drive.live_bytes < DRIVE_BYTES / 100 * 92), "{:?}", node.drives());
+    }
+    assert!(!node.files().contains(&later));
+}
+
+#[test]
 fn a_flash_that_is_known_to_be_old_refuses_puts_rather_than_take_that_room() {
     let mut node = Node::loaded();
     node.rig.checkpoint();
