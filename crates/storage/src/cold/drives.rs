@@ -305,6 +305,17 @@ impl Drives {
         self.accounts.iter().map(bytes).sum::<i64>() as u64
     }
 
+    /// Those that are listed, and at which it has no drive of its own.
+    fn unused_paths(&self) -> impl Iterator<Item = &Drive> {
+        self.paths.iter().filter(|path| path.is_listed && self.accounts.iter().all(|it| it.known.path != path.path))
+    }
+
+    /// One of those that may have values all the same, as after a loss of the flash. Only a blank label says that it has none.
+    pub(super) fn path_out_of_reach(&self) -> Option<&str> {
+        let may_have_values = |path: &&Drive| !path.mount.as_ref().is_ok_and(|mount| mount.label.owner.is_none());
+        self.unused_paths().find(may_have_values).map(|path| &*path.path)
+    }
+
     /// `None` if the node has no drives, or may not speak of them yet.
     pub fn metrics(&self, files: &ColdFiles, reads: &BTreeMap<DriveNumber, DriveReads>) -> Option<Vec<DriveMetrics>> {
         let busy_ms = |path: &str| self.paths.iter().find(|it| it.path == path).map_or(0, |it| it.busy.as_millis());
@@ -324,8 +335,7 @@ impl Drives {
                 errors_total: drive.errors_total + reads.errors,
             }
         });
-        let is_unused = |path: &&Drive| path.is_listed && self.accounts.iter().all(|it| it.known.path != path.path);
-        let unused = self.paths.iter().filter(is_unused).map(|path| DriveMetrics {
+        let unused = self.unused_paths().map(|path| DriveMetrics {
             path: path.path.clone(),
             problem: Some(self.problem_at(path)),
             ..DriveMetrics::default()

@@ -93,10 +93,10 @@ impl Drives {
         let steps = self.accounts.iter().filter(|drive| !drive.is_purged(&space.cold)).map(|it| it.purge_steps).sum();
         let obstacle = self.accounts.iter().find_map(|drive| Some((drive, drive.obstacle_to_purge(removal)?)));
         let unfinished = self.accounts.iter().find(|drive| !drive.is_purged(&space.cold));
-        match obstacle.or(unfinished.map(|drive| (drive, "could not be erased"))) {
-            Some((drive, what)) => {
-                Purging::UnderWay(steps, format!("the drive {} {what}; see `oncekv status`", drive.known.path))
-            }
+        let named = obstacle.or(unfinished.map(|drive| (drive, "could not be erased")));
+        let unused = || self.path_out_of_reach().map(|path| (path, "is not in use, and may have old values"));
+        match named.map(|(drive, what)| (&*drive.known.path, what)).or_else(unused) {
+            Some((path, what)) => Purging::UnderWay(steps, format!("the drive {path} {what}; see `oncekv status`")),
             None => Purging::Finished,
         }
     }

@@ -454,15 +454,18 @@ fn an_old_flash_takes_the_room_of_later_files_once_it_needs_that() {
 
 #[test]
 fn one_drive_that_is_ahead_of_the_flash_is_used_again_once_the_others_are_full() {
-    let (mut node, later) = (Node::aged(true), FileId::from_name("001-00009000.cold").unwrap());
+    let (mut node, later) = (Node::new(), FileId::from_name("001-00009000.cold").unwrap());
     node.bays(|bays| bays.at("/b").files.insert(later, vec![0; 4096]));
     node.rig.checkpoint();
     node.restart();
-    node.overwrite(100);
+    node.put(0..AGED_KEYS);
     assert!(node.files().contains(&later));
-    for _ in 0..20 {
-        node.overwrite(100);
-        assert!(node.drives().iter().all(|drive| drive.live_bytes < DRIVE_BYTES / 100 * 92), "{:?}", node.drives());
+    // Slowly, so that the flash never fills.
+    for _ in 0..3 * AGED_KEYS {
+        let number = node.rng.random_range(0..AGED_KEYS + AGED_KEYS / 8);
+        node.put([number]);
+        node.rig.tick();
+        assert!(node.drives().iter().all(|drive| drive.live_bytes < DRIVE_BYTES / 100 * 93), "{:?}", node.drives());
     }
     assert!(!node.files().contains(&later));
 }
@@ -508,6 +511,19 @@ fn a_purge_leaves_no_deleted_value_on_a_drive_and_fails_while_one_is_away() {
     node.bays(|bays| bays.at("/a").files.last_entry().unwrap().get_mut().extend(deleted[0].bytes()));
     assert_eq!((node.purge(), node.count_on_drives(&deleted)), (Erasing::Finished, 0));
     node.rig.assert_all_readable();
+}
+
+#[test]
+fn a_purge_fails_while_a_listed_path_may_have_the_values_of_an_earlier_flash() {
+    let mut node = Node::loaded();
+    node.swap_flash(Default::default());
+    node.bays(|bays| bays.unmount("/b"));
+    for (id, path) in (10..).zip(PATHS) {
+        let failure = format!("the drive {path} is not in use, and may have old values; see `oncekv status`");
+        assert_eq!(node.purge(), Erasing::Failed(failure));
+        node.bays(|bays| bays.mount(path, Platter::blank(id, DRIVE_BYTES)));
+    }
+    assert_eq!(node.purge(), Erasing::Finished);
 }
 
 #[test]
