@@ -85,5 +85,6 @@ A drive that is taken off the list is only read. A copy of the data folder remem
 - If damage takes the index's last checkpoint, the folder's number goes with it, and its drives look foreign. Checking one blob against a drive would prove it the node's.
 - A purge remembers clean files only until the next mount.
 - Nothing leaves the flash during a salvage.
+- A drive that keeps going away for less than `repair.after` is never lost, since each return starts that time anew.
 - The last drive can't be emptied onto the flash, except by losing it.
 - No node of 200 TB has been run. Choosing a file looks at all of its drive's, and finding a lost drive's blobs walks all keys.
