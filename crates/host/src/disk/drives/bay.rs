@@ -3,6 +3,7 @@
 //! Invariant: only those threads and the probes touch the path, and nobody waits for them.
 
 use super::{
+    bad_blocks::BadBlocks,
     folder::DriveFolder,
     jobs::Device,
     queue::{HUNG_TICKS, Reply},
@@ -15,6 +16,7 @@ use crate::{
     threads,
 };
 use oncekv_storage::disk::{Absence, Drive, DriveJob, Mount, MountId, Purpose};
+use parking_lot::Mutex;
 use std::{
     io, mem,
     path::{Path, PathBuf},
@@ -141,7 +143,7 @@ impl Bay {
 impl Mounted {
     fn new(device: Device) -> io::Result<Self> {
         Ok(Self {
-            id: new_mount_id(),
+            id: device.mount,
             device: device.into(),
             gets: Pool::new("drive-get", GETS_AT_ONCE)?,
             others: Pool::new("drive-work", 1)?,
@@ -182,7 +184,7 @@ impl Drop for Mounted {
     }
 }
 
-pub fn new_mount_id() -> MountId {
+fn new_mount_id() -> MountId {
     static LAST: AtomicU64 = AtomicU64::new(0);
     MountId(LAST.fetch_add(1, Relaxed) + 1)
 }
@@ -199,6 +201,7 @@ pub struct Prober {
     /// `None` if drives are only read.
     pub config: Option<Config>,
     pub buffers: Buffers,
+    pub bad_blocks: Arc<Mutex<BadBlocks>>,
 }
 
 impl Prober {
@@ -212,7 +215,7 @@ impl Prober {
             self.config.iter().try_for_each(|config| check_encrypted(config, path))?;
             let space = folder.space()?;
             folder.unlock()?;
-            Ok(Some(Device::new(folder, label, space, self.config.is_some(), self.buffers.clone())))
+            Ok(Some(Device::new(new_mount_id(), folder, label, space, self)))
         };
         probe().map_err(|error| Absence::Failed(format!("{error:#}")))?.ok_or(Absence::Unlabelled)
     }

@@ -4,25 +4,33 @@
 
 use super::{
     ahead::{Ahead, Stream},
+    bad_blocks::BadBlocks,
+    bay::Prober,
     census::Census,
     folder::{DriveFolder, Space, cold_file},
     queue::Queue,
 };
 use crate::{
     disk::buffers::Buffers,
-    errors::{if_present, io_error, patiently, read_error},
+    errors::{if_present, io_error, is_media_error, patiently, read_error},
 };
 use bytes::Bytes;
 use itertools::Itertools;
-use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, DriveJob, FileId, Label, Purpose, Region, Run};
+use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, DriveJob, FileId, Label, MountId, Purpose, Region, Run};
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::Errno,
+};
 use std::{
     fs::File,
     io::{self, ErrorKind},
     ops::Range,
     os::unix::fs::FileExt,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -30,12 +38,14 @@ use std::{
 const PIECE_BYTES: usize = 1 << 20;
 
 pub struct Device {
+    pub mount: MountId,
     folder: DriveFolder,
     pub queue: Queue,
     pub label: Mutex<Label>,
     pub space: Mutex<Space>,
     pub ahead: Mutex<Ahead>,
     census: Census,
+    bad_blocks: Arc<Mutex<BadBlocks>>,
     /// Held while the label is written or checked.
     labelling: Mutex<()>,
     /// From its first job on. Until then it may be another's, and is neither locked nor written to.
@@ -47,8 +57,9 @@ pub struct Device {
 }
 
 impl Device {
-    pub fn new(folder: DriveFolder, label: Label, space: Space, is_writable: bool, buffers: Buffers) -> Self {
+    pub fn new(mount: MountId, folder: DriveFolder, label: Label, space: Space, prober: &Prober) -> Self {
         Self {
+            mount,
             folder,
             queue: Queue::default(),
             label: label.into(),
@@ -58,8 +69,9 @@ impl Device {
             labelling: Mutex::default(),
             is_ours: false.into(),
             has_moved: false.into(),
-            is_writable,
-            buffers,
+            is_writable: prober.config.is_some(),
+            buffers: prober.buffers.clone(),
+            bad_blocks: prober.bad_blocks.clone(),
         }
     }
 
@@ -186,12 +198,24 @@ impl Device {
             }
             let end = into.len().min(filled + PIECE_BYTES);
             let piece = &mut into[filled..end];
-            match self.queue.operate(|| patiently(|| handle.read_at(piece, offset_bytes + filled as u64)))? {
+            match self.read_piece(file, &handle, offset_bytes + filled as u64, piece)? {
                 0 => break,
                 bytes => filled += bytes,
             }
         }
         Ok(filled)
+    }
+
+    fn read_piece(&self, file: FileId, handle: &File, offset_bytes: u64, into: &mut [u8]) -> io::Result<usize> {
+        let (drive, region) = (self.label.lock().id, Region { file, offset_bytes, len_bytes: into.len() as u64 });
+        if self.bad_blocks.lock().refuses(drive, region) {
+            return Err(Errno::IO.into());
+        }
+        let read = self.queue.operate(|| patiently(|| handle.read_at(into, offset_bytes)));
+        if read.as_ref().is_err_and(is_media_error) && self.queue.cause_of_end().is_some() {
+            self.bad_blocks.lock().note(drive, self.mount, region);
+        }
+        read
     }
 
     /// Reads ahead, if this goes on from an earlier read.
@@ -273,7 +297,8 @@ impl Device {
     }
 
     fn write(&self, handle: &File, run: &Run) -> io::Result<()> {
-        let Region { offset_bytes, len_bytes, .. } = run.region;
+        let (Region { offset_bytes, len_bytes, .. }, drive) = (run.region, self.label.lock().id);
+        self.bad_blocks.lock().forget(drive, run.region);
         let mut buffer = self.buffers.take(PIECE_BYTES);
         for start in (0..len_bytes as usize).step_by(PIECE_BYTES) {
             let piece = &mut buffer.as_mut()[..PIECE_BYTES.min(len_bytes as usize - start)];

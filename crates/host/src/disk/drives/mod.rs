@@ -5,11 +5,12 @@
 //! | File | Its job |
 //! |---|---|
 //! | `bay` | Watches one path, and has the threads of the drive there |
-//! | `queue` | Deadlines, and gets before other work |
+//! | `queue`, `bad_blocks` | Deadlines, and gets before other work |
 //! | `jobs`, `ahead` | Reads and writes, and reading ahead |
 //! | `folder`, `census`, `init` | The label and the files |
 
 mod ahead;
+mod bad_blocks;
 mod bay;
 mod census;
 mod folder;
