@@ -198,7 +198,7 @@ mod tests {
     #[test]
     fn a_label_begins_with_its_format_and_a_later_one_is_refused() {
         let mut bytes = encode(&Label::blank(9));
-        assert_eq!(bytes, [7, 0x83, 9, 0xf6, 0]);
+        assert_eq!(bytes, [7, 0x81, 9]);
         assert_eq!(decode(&bytes).unwrap(), Label::blank(9));
         bytes[0] = 23;
         assert!(decode(&bytes).unwrap_err().to_string().contains("format 23"));
