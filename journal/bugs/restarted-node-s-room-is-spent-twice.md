@@ -1,12 +1,15 @@
-# A nearly full node that restarts is sent more than it can hold (open)
+# A nearly full node that restarts is sent more than it can hold
 
 **Found by** the simulator (seed 3103857, `not refilled`). The smallest of three disks was nearly full, and lost power for a second beside many copies. It caught up only by using its reserve, and an empty disk of its size could not.
 
 **Cause.** Leaders keep a nearly full node's limit through a brief absence. But each report of the node's replaces that, and shows nothing of the entries that it has yet to take. So its room is given out again until it has caught up.
 
-**An idea.** A leader could go on counting what it has lost since the absence began, until the node has caught up in every range. That counts twice what the node has taken meanwhile, and so refuses puts that would fit.
+**Fix.** A leader remembers a voter's room, and its own, from the last report before the voter lagged. Once caught up, the voter will have lost as much as the leader has since.
+What its latest report doesn't show of that, it still lacks, and puts wait for that much room too. So nothing counts twice, and overwrites count for nothing.
 
-**Test.** `a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold`, which is expected to fail. It holds the node's entries back, to widen that time.
+**Tried first, and undone.** A lagging voter's reports no longer reset what its leader had lost. That counted twice what the voter had taken meanwhile, and so held up puts that fitted,
+[even far from its limit](catch-up-of-new-keys-is-overestimated.md).
 
-**That was then tried, and undone.** A report from a voter that lagged in any range no longer reset what its leader had sent since, and the test passed. But it was one of two suspects when [saves failed on saturated disks](saturated-cluster-fails-saves.md), and was not cleared.
-Some range may always lag there, so that the count never ends. A fix should count only the entries that the voter still lacks.
+**What is left.** Only a node that leads one of the voter's ranges sees it lag. One that begins to lead during the catch-up starts from the voter's last report.
+
+**Test.** `a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold` was an expected failure. It holds the node's entries back, to widen that time.

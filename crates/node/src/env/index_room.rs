@@ -13,8 +13,6 @@ pub const RECEIPT_BYTES: usize = 64;
 const LEADERS: u64 = REPLICAS as u64;
 /// Several times what the largest entry can cost.
 const PLENTY_BYTES: u64 = 512 << 20;
-/// Enough for a restart.
-const BRIEF_ABSENCE_TICKS: u64 = 300;
 
 impl Env {
     /// Has this node's answers to pings say how its index stands now.
@@ -78,9 +76,7 @@ impl Env {
     /// catch up. Any other that is down sets none, since the majority must go on.
     fn limiting_report(&self, node: NodeId) -> Option<&Vitals> {
         self.peers.vitals(node).or_else(|| {
-            self.peers
-                .recent_vitals(node, BRIEF_ABSENCE_TICKS)
-                .filter(|vitals| vitals.spare_bytes < self.store.used_bytes() / 4)
+            self.peers.recent_vitals(node).filter(|vitals| vitals.spare_bytes < self.store.used_bytes() / 4)
         })
     }
 
@@ -103,7 +99,7 @@ impl Env {
         }
         let report = self.limiting_report(node).filter(|it| is_fuller(it.spare_bytes, own_bytes))?;
         let bytes = report.growth_room_bytes.unwrap_or(report.spare_bytes);
-        Some([bytes, bytes.saturating_sub(lost_bytes + by_others_bytes)])
+        Some([bytes, bytes.saturating_sub(unreported.lacking_bytes + lost_bytes + by_others_bytes)])
     }
 
     /// What markers may take without room, for each length of life. Expiry may be all that can free a full cluster.
@@ -137,7 +133,10 @@ impl Env {
             let lost_bytes = unreported.lost_bytes(level);
             let (reported_bytes, others_bytes) = match node == self.id {
                 true => (own_bytes + lost_bytes, range.voters().filter_map(spare).fold(0, u64::max)),
-                false => (spare_bytes, own_bytes.saturating_add_signed(unreported.lost_since_report(level))),
+                false => (
+                    spare_bytes.saturating_sub(unreported.lacking_bytes),
+                    own_bytes.saturating_add_signed(unreported.lost_since_report(level)),
+                ),
             };
             // Roomier nodes commit what it can't store, and no leader sees what the others have on its way to it.
             let is_fuller = reported_bytes + self.settings.storage.log_reserve_bytes / 8 < others_bytes;

@@ -49,6 +49,7 @@ impl Ticker {
         let may_stand = !env.peers.own().stopping && !env.peers.own().stalled;
         let (mut elections, mut retained_bytes, mut has_surge) = (Elections::default(), 0, false);
         let (mut led, mut busy, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut lagging = BTreeSet::new();
         for replica in replicas.iter_mut() {
             let range = replica.range().id;
             let may_stand = may_stand && replica.standing().takes_entries();
@@ -80,9 +81,13 @@ impl Ticker {
                 replica.note_repairs(&env.store)?;
             }
             busy.extend(replica.group.has_news().then_some(range));
-            led.extend(replica.group.is_leader().then_some(range));
+            if replica.group.is_leader() {
+                led.push(range);
+                lagging.extend(replica.range().voters().filter(|&node| !replica.group.is_near(node, &env.peers)));
+            }
             retained_bytes += replica.group.retained_bytes();
         }
+        env.peers.set_lagging(lagging);
         if has_surge {
             replicas.notify(Notice::Changed);
         }

@@ -31,6 +31,8 @@ const EXCUSE_TICKS: u64 = 200;
 /// How long a silent peer is pinged at one of two addresses before the other is tried.
 const ADDRESS_TICKS: u64 = 50;
 const MOST_PRESSURE: u8 = 20;
+/// Enough for a restart.
+const BRIEF_ABSENCE_TICKS: u64 = 300;
 
 #[derive(Default)]
 struct Peer {
@@ -103,6 +105,8 @@ pub struct Peers {
     /// Likewise: see [`oncekv_service::Update`].
     slow: Vec<NodeId>,
     outpaced: Vec<NodeId>,
+    /// The voters that lag in a range which this node leads.
+    lagging: BTreeSet<NodeId>,
     /// The silent peers whose whole zone is.
     in_lost_zone: Vec<NodeId>,
     unsaved: BTreeSet<NodeId>,
@@ -177,6 +181,7 @@ impl Peers {
             excused: BTreeMap::new(),
             slow: Vec::new(),
             outpaced: Vec::new(),
+            lagging: BTreeSet::new(),
             in_lost_zone: Vec::new(),
             unsaved: BTreeSet::new(),
             news: Vec::new(),
@@ -268,6 +273,10 @@ impl Peers {
     pub fn set_slow(&mut self, slow: Vec<NodeId>, outpaced: Vec<NodeId>) {
         self.slow = slow;
         self.outpaced = outpaced;
+    }
+
+    pub fn set_lagging(&mut self, nodes: BTreeSet<NodeId>) {
+        self.lagging = nodes;
     }
 
     pub fn slow(&self) -> &[NodeId] {
@@ -474,10 +483,10 @@ impl Peers {
         self.own.is_behind = is_behind;
     }
 
-    /// Its last report, if that is at most so many ticks old. It may be down by now.
-    pub(super) fn recent_vitals(&self, node: NodeId, ticks: u64) -> Option<&Vitals> {
-        let peer = self.all.get(&node).filter(|peer| peer.last_pong > 0 && self.tick - peer.last_pong <= ticks)?;
-        Some(&peer.vitals)
+    /// Its last report, unless its absence has been more than brief. It may be down by now.
+    pub(super) fn recent_vitals(&self, node: NodeId) -> Option<&Vitals> {
+        let is_recent = |peer: &&Peer| peer.last_pong > 0 && self.tick - peer.last_pong <= BRIEF_ABSENCE_TICKS;
+        self.all.get(&node).filter(is_recent).map(|peer| &peer.vitals)
     }
 
     pub(super) fn unreported(&self, node: NodeId) -> Unreported {
@@ -607,7 +616,11 @@ impl Peers {
             return;
         };
         let old = std::mem::replace(&mut peer.vitals, vitals);
+        if self.tick - peer.last_pong > BRIEF_ABSENCE_TICKS || !old.epoch.shares_folder_with(vitals.epoch) {
+            peer.unreported.forget_room();
+        }
         peer.unreported.on_report(self.room_level);
+        peer.unreported.on_room(vitals.spare_bytes, self.room_level, self.lagging.contains(&from));
         (peer.answered, peer.last_pong, peer.least_serial) = (id.serial, id.serial, id.serial + 1);
         if !vitals.stalled {
             (peer.able_at, peer.has_been_able) = (id.serial as i64, true);

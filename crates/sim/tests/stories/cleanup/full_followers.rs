@@ -68,9 +68,7 @@ fn a_leader_that_commits_nothing_serves_only_the_keys_that_it_is_sure_of() {
     });
 }
 
-/// An open bug: see `journal/bugs/restarted-node-s-room-is-spent-twice.md`.
 #[test]
-#[should_panic(expected = "not caught up")]
 fn a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold() {
     let mut shape = Shape { sizes: vec![1, 4, 4], ..Shape::tiny() };
     (shape.settings.storage.capacity_bytes, shape.settings.range_max_bytes) = (8 << 20, 1 << 30);
@@ -94,5 +92,7 @@ fn a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold() {
         }
         cluster.script.censor = None;
         cluster.eventually("not caught up", oncekv_sim::Cluster::verify);
+        // It may be just full, which is not healthy.
+        (0..5).for_each(|number| _ = cluster.delete(1, &format!("front-b/{number}")).unwrap());
     });
 }
