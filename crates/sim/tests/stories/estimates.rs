@@ -71,25 +71,25 @@ fn watch_runs(
     runs.take()
 }
 
-/// With so few ranges, one that splits or waits for a stalled disk upsets some looks.
-fn assert_few_are_wrong(runs: &[Looks], most_percent: usize) {
+/// With so few ranges, one that splits or waits for a stalled disk upsets some looks. So nine in ten must hold.
+fn assert_few_are_wrong(runs: &[Looks]) {
     let looks = runs.concat();
     let pairs = Vec::from_iter(looks.iter().filter_map(|&(left, given)| Some((left, given?))));
     assert!(2 * pairs.len() > looks.len(), "most looks have no estimate: {looks:?}");
     // A range is reported to be whole a few seconds after its last byte.
     let wrong = Vec::from_iter(pairs.iter().filter(|&&(left, given)| given > 2 * left + 4 || left > 2 * given + 4));
     println!("{} of {} estimates are wrong", wrong.len(), pairs.len());
-    assert!(100 * wrong.len() <= most_percent * pairs.len(), "the true and the given seconds differ: {wrong:?}");
+    assert!(10 * wrong.len() <= pairs.len(), "the true and the given seconds differ: {wrong:?}");
 }
 
 fn most_seconds(runs: &[Looks]) -> usize {
     runs.iter().map(Vec::len).max().unwrap()
 }
 
-/// Nine in ten must hold. Returns the most seconds that it took to be healthy.
+/// Returns the most seconds that it took to be healthy.
 fn check_estimates(shape: Shape, written_keys: Range<usize>, gap: Range<Duration>, fault: fn(&mut Cluster)) -> usize {
     let runs = watch_runs(SEEDS, shape, written_keys, gap, fault);
-    assert_few_are_wrong(&runs, 10);
+    assert_few_are_wrong(&runs);
     most_seconds(&runs)
 }
 
@@ -162,14 +162,10 @@ fn a_catch_up_of_ranges_that_keep_splitting_is_estimated_to_a_factor_of_two() {
     assert_in_time(check_estimates(with_many_ranges(3, 16 << 10), NEW_KEYS, BUSY, return_after_a_minute));
 }
 
-/// A known issue: nine in ten should hold, and about seven in eight do. That is too close for an expected failure, so
-/// this only keeps them from getting worse.
+/// Its wrong looks come many at a time, so it takes more seeds.
 #[test]
-fn four_in_five_estimates_of_a_catch_up_hold_though_new_keys_take_all_of_the_disks() {
-    assert_few_are_wrong(
-        &watch_runs(16, with_many_ranges(3, 16 << 10), NEW_KEYS, SATURATED, return_after_a_minute),
-        20,
-    );
+fn a_catch_up_is_estimated_to_a_factor_of_two_though_new_keys_take_all_of_the_disks() {
+    assert_few_are_wrong(&watch_runs(16, with_many_ranges(3, 16 << 10), NEW_KEYS, SATURATED, return_after_a_minute));
 }
 
 /// A known issue. The refill's estimates must hold all the same.
