@@ -7,7 +7,7 @@ Some puts got 429 for all of their 10 s. Release 0.6.0 did so too, on a busy mac
 
 | Fault | What followed |
 |---|---|
-| A disk stalls for 1 to 3 s | Its node leads nothing, and stays behind for good. No put is refused or slow |
+| A disk stalls for 1 to 3 s | Its node leads nothing, and [stays behind](stalled-node-stays-behind-on-saturated-disks.md). No put is refused or slow |
 | A node is stopped for 0.3 to 0.5 s | Hand-overs, and nothing that lasts |
 | A node is stopped for 0.8 s | One leader, not always that one, refuses 100 to 250 puts a second for as long as the load lasts, though its writes wait under 50 ms |
 | The same, 30 s later | Puts of over 1 MiB take 3 s, and a third of the clients wait for one. Other leaders refuse those after 3 s, and saves fail |

@@ -237,7 +237,7 @@ impl Core {
         }
         if env.store.synced() > synced {
             self.services.metrics.time(|watch| watch.on_batch(env.now.moment, batch_began));
-            self.stalls.with(|stalls| stalls.on_batch(env.now.moment - batch_began));
+            self.stalls.with(|stalls| stalls.on_batch(env.now.moment - batch_began, env.peers.own().backlogged));
         }
         if env.store.checkpointed() > checkpointed {
             replicas.on_checkpoint(env.store.checkpointed());
@@ -284,7 +284,9 @@ impl Core {
             env.set_now(now);
             env.waiters.on_time(now.moment);
             receive::lapse_holds(replicas, env)?;
-            self.stalls.with(|stalls| stalls.hand_over_if_stalled(replicas, env));
+            let lacks_commits =
+                |replicas: &Replicas| self.services.inbox.with(|inbox| inbox.has_commits_beyond(replicas));
+            self.stalls.with(|stalls| stalls.hand_over_if_stalled(replicas, env, lacks_commits));
             self.move_entries(replicas, env)?;
             Result::Ok((env.id, env.take_calls_to_self()))
         })?;

@@ -22,15 +22,17 @@ pub struct Stalls {
     usual: Duration,
     /// As a surge begins, each batch is longer than the last.
     last: Duration,
+    /// As the last batch ended. Committed entries then always wait for the disk, and prove nothing.
+    was_saturated: bool,
     /// When the batch began that other disks have been seen to outrun, and when it last handed over for that.
     proven: Option<(Moment, Moment)>,
 }
 
 impl Stalls {
-    pub fn on_batch(&mut self, took: Duration) {
+    pub fn on_batch(&mut self, took: Duration, is_saturated: bool) {
         // One stall must not hide the next.
         self.usual = (self.usual * (AVERAGED_BATCHES - 1) + took.min(self.patience())) / AVERAGED_BATCHES;
-        self.last = took;
+        (self.last, self.was_saturated) = (took, is_saturated);
     }
 
     fn patience(&self) -> Duration {
@@ -43,13 +45,20 @@ impl Stalls {
         Some(stalls_at).filter(|&at| env.now.moment < at && at - env.now.moment < TICK)
     }
 
-    /// Call it in each turn.
-    pub fn hand_over_if_stalled(&mut self, replicas: &mut Replicas, env: &mut Env) {
+    /// Call it in each turn. `lacks_commits` says whether committed entries wait for this disk outside the replicas' logs.
+    pub fn hand_over_if_stalled(
+        &mut self,
+        replicas: &mut Replicas,
+        env: &mut Env,
+        lacks_commits: impl Fn(&Replicas) -> bool,
+    ) {
         let now = env.now.moment;
         let Some(since) = env.store.waiting_since().filter(|&since| now - since >= self.patience()) else { return };
         let is_due = match self.proven.filter(|&(batch, _)| batch == since) {
             Some((_, handed_over_at)) => now - handed_over_at >= TRY_AGAIN_AFTER,
-            None => replicas.iter().any(|it| it.group().is_outrun()),
+            None => {
+                replicas.iter().any(|it| it.group().is_outrun()) || (!self.was_saturated && lacks_commits(replicas))
+            }
         };
         if is_due {
             env.peers.note_backlogged(env.id);

@@ -26,6 +26,16 @@ impl Inbox {
         self.messages.push_back((from, message));
     }
 
+    /// Whether a waiting message shows that other disks have committed an entry which a replica here has yet to sync.
+    pub fn has_commits_beyond(&self, replicas: &Replicas) -> bool {
+        self.messages.iter().any(|(_, message)| match message.body {
+            Body::Append { commit, .. } => {
+                replicas.get(message.range).is_some_and(|own| commit > own.group().persisted())
+            }
+            _ => false,
+        })
+    }
+
     /// Keeps a value that is being forwarded, so that its entry can come back without it. Returns whether there was room.
     pub fn keep(&mut self, version: Version, value: &Value, now: Moment) -> bool {
         self.kept.keep(version, value, now)

@@ -305,6 +305,11 @@ impl Group {
         self.raft.committed()
     }
 
+    /// The last entry that its disk has synced.
+    pub fn persisted(&self) -> LogIndex {
+        self.raft.persisted()
+    }
+
     pub fn last(&self) -> Position {
         self.raft.last()
     }

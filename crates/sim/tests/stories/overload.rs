@@ -225,9 +225,7 @@ fn a_stall_of_a_second_is_no_overload_and_has_no_put_refused() {
     });
 }
 
-/// An open bug: see `journal/bugs/stall-goes-unproven.md`.
 #[test]
-#[should_panic(expected = "got Ok(Written(")]
 fn disks_that_stall_in_turn_add_little_to_any_put() {
     let mut shape = Shape::default();
     (shape.settings.range_max_keys, shape.settings.placement.heavy_load_bytes_per_s) = (50, 1 << 20);
@@ -241,6 +239,24 @@ fn disks_that_stall_in_turn_add_little_to_any_put() {
             run(cluster, rest, &mut [crowd]);
         }
         crowd.assert_served_since(began, ms(200));
+    });
+}
+
+/// An open bug: see `journal/bugs/stalled-node-stays-behind-on-saturated-disks.md`.
+#[test]
+#[should_panic(expected = "it leads only")]
+fn a_node_whose_disk_has_stalled_leads_again_though_a_fixed_crowd_saturates_the_disks() {
+    let mut shape = Shape::default();
+    (shape.settings.range_max_keys, shape.settings.placement.heavy_load_bytes_per_s) = (50, 1 << 20);
+    tell(shape, |cluster| {
+        cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(DISK_BYTES_PER_S)));
+        let crowd = &mut Crowd { prefix: "user/", callers: 40, ..Crowd::default() };
+        run(cluster, secs(12), &mut [crowd]);
+        let node = cluster.nodes().max_by_key(|&node| cluster.metrics(node).leaders).unwrap();
+        cluster.machines[node].stalled_until = cluster.now + secs(3);
+        run(cluster, secs(30), &mut [crowd]);
+        let leaders = cluster.metrics(node).leaders;
+        assert!(leaders > 1, "it leads only {leaders} ranges");
     });
 }
 
