@@ -10,22 +10,29 @@ use crate::{
 pub fn trouble(cluster: &mut Cluster, node: usize, trouble: Trouble) {
     // Most of the time a drive is idle, and that is the dull moment.
     if cluster.dice.chance(70) {
-        cluster.run_until(secs(1), |cluster| cluster.machines[node].is_writing_to_a_drive());
+        cluster.run_until(secs(1), |cluster| cluster.machines[node].bay_being_written().is_some());
     }
-    let (bay, reach) = (cluster.dice.within(cluster.bays()), cluster.dice.within(0..8));
+    let (any, reach) = (cluster.dice.within(cluster.bays()), cluster.dice.within(0..8));
+    let bay = cluster.machines[node].bay_being_written().unwrap_or(any);
     let all = cluster.nodes().flat_map(|node| cluster.bays().map(move |bay| (node, bay)));
     let struck = Vec::from_iter(all.filter(|&it| it == (node, bay) || (reach >= 4 && it.0 == node) || reach == 7));
     struck.iter().for_each(|&(node, bay)| cluster.trouble_drive(node, bay, Some(trouble)));
     let longest = cluster.dice.pick(&[secs(1), secs(8), secs(16)]);
     let time = cluster.dice.spread(longest / 4..longest);
     cluster.after(time, move |cluster| struck.iter().for_each(|&(node, bay)| cluster.trouble_drive(node, bay, None)));
+    // The next process knows nothing of the jobs that are stuck.
+    if trouble == Trouble::Hangs && cluster.dice.chance(30) {
+        cluster.sleep(ms(100));
+        crash(cluster, &[node], Cluster::kill);
+    }
 }
 
 /// Something else takes its file system's space.
 pub fn fill(cluster: &mut Cluster, node: usize) {
     // Otherwise the node sees it coming.
-    cluster.run_until(secs(1), |cluster| cluster.machines[node].is_writing_to_a_drive());
-    let (bay, left_bytes) = (cluster.dice.within(cluster.bays()), cluster.dice.pick(&[0, 6000, 40_000]));
+    cluster.run_until(secs(1), |cluster| cluster.machines[node].bay_being_written().is_some());
+    let (any, left_bytes) = (cluster.dice.within(cluster.bays()), cluster.dice.pick(&[0, 6000, 40_000]));
+    let bay = cluster.machines[node].bay_being_written().unwrap_or(any);
     let used_bytes = cluster.machines[node].media().drives[bay].used_bytes();
     cluster.machines[node].bays()[bay].room_bytes = used_bytes + left_bytes;
     later(cluster, move |cluster| cluster.machines[node].bays()[bay].room_bytes = cluster.shape.drives.capacity_bytes);

@@ -25,12 +25,21 @@ pub struct Drives {
     /// The host gives a job up after this long.
     pub hung_after: Duration,
     pub probe_every: Duration,
+    /// The odds that a stuck job lands, at each tick once its drive works again.
+    pub late_percent: u32,
 }
 
 impl Default for Drives {
     /// None, with the host's own times.
     fn default() -> Self {
-        Self { count: 0, capacity_bytes: 8 << 20, job_time: ms(2)..ms(20), hung_after: secs(5), probe_every: secs(10) }
+        Self {
+            count: 0,
+            capacity_bytes: 8 << 20,
+            job_time: ms(2)..ms(20),
+            hung_after: secs(5),
+            probe_every: secs(10),
+            late_percent: 10,
+        }
     }
 }
 
@@ -42,6 +51,7 @@ impl Shape {
             job_time: ms(1)..dice.pick(&[ms(4), ms(60)]),
             hung_after: dice.pick(&[ms(500), secs(2), secs(5)]),
             probe_every: dice.pick(&[ms(300), secs(2)]),
+            late_percent: dice.pick(&[2, 20]),
         };
         let cold = &mut self.settings.storage.cold;
         (cold.step_bytes, cold.max_file_bytes) = (dice.pick(&[8, 32]) * KIB, dice.pick(&[16, 128]) * KIB);
@@ -151,7 +161,8 @@ impl Cluster {
 
     fn land_stuck_job(&mut self, node: usize, bay: usize) {
         let mut bays = self.machines[node].bays();
-        if bays[bay].trouble == Some(Trouble::Hangs) || bays[bay].stuck.is_empty() || !self.dice.chance(10) {
+        let percent = if self.calm { 100 } else { self.shape.drives.late_percent };
+        if bays[bay].trouble == Some(Trouble::Hangs) || bays[bay].stuck.is_empty() || !self.dice.chance(percent) {
             return;
         }
         let (id, job) = bays[bay].stuck.remove(0);

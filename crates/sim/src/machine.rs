@@ -74,9 +74,10 @@ impl Machine {
         })
     }
 
-    pub fn is_writing_to_a_drive(&self) -> bool {
+    pub fn bay_being_written(&self) -> Option<usize> {
         let mut jobs = self.process.iter().flat_map(|process| process.drive_jobs.values());
-        jobs.any(|(_, job)| matches!(job, DriveJob::Append(_)))
+        let (mount, _) = jobs.find(|(_, job)| !matches!(job, DriveJob::Read { .. } | DriveJob::List))?;
+        self.bay_of(*mount)
     }
 
     pub fn cap_disk(&mut self, bytes_per_s: Option<u64>) {

@@ -140,9 +140,8 @@ impl Cluster {
         let span = tracing::error_span!("n", node = life.node).entered();
         // Each message may look up a row. A link here can hold ten minutes of them, where a host gives up within seconds.
         let messages = self.process(life).map_or(0, |process| process.unread.len() as u64);
-        // The end of a sync sends replies that were made before it.
-        let is_sync = |event: &Event| matches!(event, Event::Disk { .. });
-        let are_fresh = self.process(life).is_some_and(|process| !process.inbox.iter().any(is_sync));
+        // The end of a sync, or a tick, may send replies that were made long before.
+        let are_fresh = self.process(life).is_some_and(|process| process.inbox.is_empty());
         let (rows_before, effects) = (rows_visited(), self.turn(life));
         // An inquiry about a replica that is gone looks up a second.
         let is_gone =

@@ -6,7 +6,43 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 77] = [
+pub const BUGS: [Bug; 82] = [
+    Bug {
+        name: "away-drive-counts-as-whole",
+        edit: (
+            "crates/node/src/env/store.rs",
+            "self.unreachable_bytes() > 0 ||",
+            "self.unreachable_bytes() > self.away_bytes() ||",
+        ),
+    },
+    Bug {
+        name: "away-drive-counts-as-damage",
+        edit: (
+            "crates/storage/src/read/assembly.rs",
+            "Err(DiskError::Away(_)) =>",
+            "Err(DiskError::Away(cause)) if cause == \"never\" =>",
+        ),
+    },
+    Bug {
+        name: "failed-cold-write-moves-pointers",
+        edit: (
+            "crates/storage/src/cold/write.rs",
+            "if let Err(error) = result {",
+            "if let Err(error @ crate::disk::DiskError::Full) = result {",
+        ),
+    },
+    Bug {
+        name: "salvage-removes-cold-files",
+        edit: (
+            "crates/storage/src/store/drives.rs",
+            "self.is_mending() || self.keeps_unlisted() ||",
+            "self.is_mending() ||",
+        ),
+    },
+    Bug {
+        name: "old-drive-counts-as-purged",
+        edit: ("crates/storage/src/cold/account.rs", "file.is_clean && !is_new_mount &&", "file.is_clean &&"),
+    },
     Bug {
         name: "moved-value-goes-before-its-new-name-has-come",
         edit: ("crates/node/src/upkeep/moves.rs", "if lacks? {", "if lacks? && false {"),
