@@ -21,6 +21,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [One write for a batch](annexes.md) | Headers beside their blobs, and a pace for the log and the index |
 | [Room for rows](room-for-rows.md) | An entry is charged what applying it writes, before it enters a log |
 | [Pins](pins.md) | How a scan keeps its values from being written over |
+| [Absent drives](absent-drives.md) | A node that lacks a drive is no whole copy of any range |
 | [The index](index-library.md) | A manifest and merges of our own. **Partly superseded:** the tables are no longer `lsm-tree`'s; see [damage to the index](index-damage.md) |
 | [Compression and deltas](compression.md) | The leader chooses a value's form, once. [Damaged bases](damaged-bases.md) adds to it |
 | [Files that look random](zipped-files.md) | A sketch in the item finds their deltas. Unzipping them costs too much |
