@@ -74,6 +74,10 @@ impl Cluster {
         for _ in 1..self.dice.within(2..self.machines.len()) {
             dead.extend(self.dice.pick_any(self.nodes().filter(|node| !dead.contains(node))));
         }
+        while let Some(stand_in) = self.stand_in_that_outlasts_all_values(&dead) {
+            self.coverage.hit("run: a stand-in is lost too");
+            dead.push(stand_in);
+        }
         let lose = self.dice.pick(&[Self::destroy, Self::give_up]);
         dead.iter().for_each(|&node| lose(self, node));
         self.end_faults();
@@ -133,6 +137,17 @@ impl Cluster {
         }
         self.work_for_a_while();
         self.end_faults();
+    }
+
+    /// One of a range that would go on without any of its full voters. `recover` leaves that alone, and only users can
+    /// replace the values that it has lost.
+    fn stand_in_that_outlasts_all_values(&self, dead: &[usize]) -> Option<usize> {
+        let is_dead = |node| dead.contains(&self.number(node));
+        let tables = Vec::from_iter(self.machines.iter().flat_map(|it| &it.process).map(|it| it.node.routes()));
+        let ranges = tables.iter().flat_map(|table| table.iter()).map(|route| &route.range);
+        let goes_on = ranges.filter(|range| range.full_voters().all(is_dead) && !range.has_quorum(is_dead));
+        let stand_in = goes_on.flat_map(Descriptor::voters).find(|&node| !is_dead(node));
+        stand_in.map(|node| self.number(node)).filter(|_| dead.len() + 1 < self.machines.len())
     }
 
     /// A survivor's drive is away for a while, during the preview or the recovery itself.

@@ -51,8 +51,11 @@ impl Shape {
             job_time: ms(1)..dice.pick(&[ms(4), ms(60)]),
             hung_after: dice.pick(&[ms(500), secs(2), secs(5)]),
             probe_every: dice.pick(&[ms(300), secs(2)]),
-            late_percent: dice.pick(&[2, 20]),
+            late_percent: 20,
         };
+        if self.drives.hung_after < secs(1) {
+            self.drives.late_percent = 2;
+        }
         let cold = &mut self.settings.storage.cold;
         (cold.step_bytes, cold.max_file_bytes) = (dice.pick(&[8, 32]) * KIB, dice.pick(&[16, 128]) * KIB);
         (cold.scrub_period, cold.rest) = (secs(dice.pick(&[20, 100_000])), ms(dice.pick(&[100, 1000])));

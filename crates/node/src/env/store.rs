@@ -38,6 +38,10 @@ impl StoreHandle {
         Ok(self.unreachable_bytes() > 0 || !self.needing_repair(span, 1)?.is_empty())
     }
 
+    pub fn list_unreachable(&mut self, key: &Key) -> Result<()> {
+        self.0.list_unreachable(key)
+    }
+
     pub fn set_drive_policy(&mut self, policy: DrivePolicy) {
         self.0.set_drive_policy(policy);
     }

@@ -130,7 +130,9 @@ impl ValueRepair {
         let mut read = self.cx.unless_stalled(self.cx.values(reading)).await?.into_iter();
         let values = Vec::from_iter(found.iter().map(|blob| blob.as_ref().and_then(|_| read.next().flatten())));
         // One that has just proved damaged is marked now, so the next answer says that it lacks that.
-        let may_return = |blob: &Located| blob.is_on_drive() && !blob.needs_repair();
+        let may_return = |blob: &Located| {
+            blob.is_on_drive() && (!blob.needs_repair() || self.cx.env(|env| env.store.is_on_away_drive(blob)))
+        };
         let is_partial = found.iter().zip(&values).any(|(blob, value)| value.is_none() && blob.iter().any(may_return));
         Ok(if is_partial { Reply::ValuesAtHand(values) } else { Reply::Values(values) })
     }

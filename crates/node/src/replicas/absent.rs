@@ -3,13 +3,16 @@
 //! A follower takes a committed put without its value if the leader could not send that, or there was no room for it.
 //! Such a put may be a later delta's base. Until it is applied, only this record says that it is absent.
 //!
+//! A base on a drive that is away counts as missing too.
+//!
 //! The follower refuses the delta while it fetches the base. If the leader turns out to lack the base too, it takes the
 //! delta after all. That key is unreadable either way, and a refusal would stop every other key of the range.
 //!
 //! An edit that joins a tail is treated alike, with all of its key's blobs as its bases. So is each item that a batch moves.
 
+use crate::env::StoreHandle;
 use oncekv_replication::{Bases, Footprint};
-use oncekv_storage::{Result, Store};
+use oncekv_storage::Result;
 use oncekv_types::{Key, LogIndex, Move, RangeId, Version};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,12 +64,13 @@ impl Absent {
 
     /// Whether the command is a delta that has to wait for its base. A base that is no longer the key's doesn't count:
     /// that delta will do nothing.
-    pub fn awaits_base(&mut self, store: &Store, footprint: &Footprint) -> Result<bool> {
+    pub fn awaits_base(&mut self, store: &mut StoreHandle, footprint: &Footprint) -> Result<bool> {
         let mut needed = footprint.bases.iter().copied();
         needed.try_fold(false, |awaits, (key, bases)| Ok(self.awaits(store, key, bases)? || awaits))
     }
 
-    fn awaits(&mut self, store: &Store, key: &Key, bases: Bases) -> Result<bool> {
+    fn awaits(&mut self, store: &mut StoreHandle, key: &Key, bases: Bases) -> Result<bool> {
+        store.list_unreachable(key)?;
         if !store.is_missing_any() {
             self.wanted.clear();
         } else if let Some(record) = store.view().item(key)? {

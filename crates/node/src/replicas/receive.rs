@@ -41,7 +41,8 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
             match Proposal::check(&entry.command) {
                 Ok(Some(proposal)) => {
                     let (committed, footprint) = (index <= *commit, proposal.command.footprint());
-                    let lacks_base = !committed && !stands_in && replicas.absent.awaits_base(&env.store, &footprint)?;
+                    let lacks_base =
+                        !committed && !stands_in && replicas.absent.awaits_base(&mut env.store, &footprint)?;
                     if lacks_base || !merge::may_take(replicas, env, range, &proposal.command, committed) {
                         break;
                     }

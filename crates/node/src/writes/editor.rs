@@ -110,7 +110,7 @@ impl Editor {
         };
         let Patch { edits, claims, .. } = &asked.patch;
         let limit_bytes = self.tail_limit_bytes(draft.key, item, &asked.patch, size_bytes, has_more);
-        let joins_tail = !record.needs_repair()
+        let joins_tail = self.cx.env(|env| env.store.has_all_blobs(record))
             && item.tail_bytes() + edits.bytes().len() < limit_bytes
             && (item.tail.is_some() || self.encoder.spreads(asked.write.range, item.blob().version).await);
         if !joins_tail || !claims.is_empty() {

@@ -296,10 +296,15 @@ impl Encoder {
         self.record_at_hand(key)
     }
 
+    /// The cache of bases proves nothing of the disk.
+    pub fn has_all_blobs(&self, record: &Record) -> bool {
+        self.cx.env(|env| env.store.has_all_blobs(record))
+    }
+
     /// Whether this disk has that base intact, and no write under way will replace it.
     fn is_base(&self, key: &Key, base: Version) -> Result<bool> {
         let record = self.cx.env(|env| env.store.look_up_to_replace(key))?;
-        let is_held = record.is_some_and(|record| !record.needs_repair() && record.item.base_version() == base);
+        let is_held = record.is_some_and(|record| self.has_all_blobs(&record) && record.item.base_version() == base);
         Ok(is_held && !self.state.with(|state| state.replacing.contains(key)))
     }
 
@@ -314,7 +319,7 @@ impl Encoder {
             true => self.record_at_hand(key)?,
             false => self.record_soon(key).await?,
         };
-        let Some(Record { item, .. }) = record.as_deref().filter(|record| !record.needs_repair()) else {
+        let Some(Record { item, .. }) = record.as_deref().filter(|record| self.has_all_blobs(record)) else {
             return Ok(None);
         };
         let Some(ancestry) = Ancestry::of(item, value.size_bytes()) else { return Ok(None) };

@@ -113,7 +113,9 @@ impl Leader {
         // A purge's rewrite keeps the mark, and not the base.
         let Some(record) = record.filter(|record| {
             let item = &record.item;
-            item.mirrored() == Some(wanted) && !matches!(item.form, Form::Rewritten { .. }) && !record.needs_repair()
+            item.mirrored() == Some(wanted)
+                && !matches!(item.form, Form::Rewritten { .. })
+                && self.encoder.has_all_blobs(record)
         }) else {
             return Ok(None);
         };

@@ -142,6 +142,10 @@ impl Leader {
         Ok(self.cx.unless_stalled(self.cx.read_index(&view, look)).await??)
     }
 
+    fn is_held(&self, (_, record): &Lender) -> bool {
+        self.cx.env(|env| env.store.has_all_blobs(record))
+    }
+
     /// A row of the key that has this one's value. The current one is tried first, as no other row is staged in its place.
     async fn twin(&self, key: &Key, order: Option<Order>, row: &Row) -> Served<Option<Key>> {
         if self.cx.env(|env| env.store.view().item(key))?.is_some_and(|current| has_value_of(&current.item, row)) {
@@ -164,7 +168,7 @@ impl Leader {
         };
         let has_base = move |record: &Record| source_base(&record.item) == name && !record.needs_repair();
         // Deltas come oldest first, and many at once. So the one that was staged last may be from before the nearest fold.
-        let Some(lender) = self.neighbour(key, order, None, has_base).await? else {
+        let Some(lender) = self.neighbour(key, order, None, has_base).await?.filter(|it| self.is_held(it)) else {
             return Ok(Err(MirrorRefusal::LacksBase));
         };
         let base = oncekv_codec::base_of(&lender.1.item);
@@ -232,7 +236,9 @@ impl Leader {
             return Ok(None);
         }
         let has_bytes = |record: &Record| record.item.size_bytes() > 0 && !record.needs_repair();
-        let Some(lender) = self.neighbour(key, order, self.last_staged.of(key), has_bytes).await? else {
+        let Some(lender) =
+            self.neighbour(key, order, self.last_staged.of(key), has_bytes).await?.filter(|it| self.is_held(it))
+        else {
             return Ok(None);
         };
         let (item, value) = (&lender.1.item, value.clone());

@@ -167,6 +167,44 @@ fn a_follower_repairs_the_base_of_a_delta_before_the_rest_of_a_lost_drive() {
     });
 }
 
+/// Whole saves, whose later ones become deltas.
+fn save_drafts(cluster: &mut Cluster, node: usize, new_bytes: Option<usize>) {
+    for round in 0..3 {
+        let write = cluster.save_draft("draft", new_bytes.filter(|_| round == 0));
+        version(cluster.call(node, Request::Write(write)));
+        cluster.sleep(secs(2));
+    }
+}
+
+#[test]
+fn a_save_builds_on_no_base_that_is_on_a_drive_which_is_away() {
+    tell(Shape { founders: 1, ..cold(1, secs(600)) }, |cluster| {
+        save_drafts(cluster, 0, Some(60_000));
+        cluster.eventually("not moved", |cluster| (live_bytes(cluster, 0) > 8000).then_some(()).ok_or("no".into()));
+        unmount(cluster, 0);
+        save_drafts(cluster, 0, None);
+        cluster.kill(0);
+        cluster.start(0);
+        cluster.sleep(secs(5));
+        version(cluster.get(0, "draft"));
+    });
+}
+
+#[test]
+fn a_follower_whose_drive_is_away_fetches_a_base_before_it_acknowledges_a_delta() {
+    tell(cold(3, secs(600)), |cluster| {
+        let [leader, one, other] = members(cluster, "draft");
+        save_drafts(cluster, leader, Some(60_000));
+        put_cold_values(cluster, KEYS);
+        [one, other].into_iter().for_each(|node| unmount(cluster, node));
+        save_drafts(cluster, leader, None);
+        cluster.kill(leader);
+        cluster.sleep(secs(5));
+        let Ok(Response::Found { item, .. }) = cluster.get(one, "draft") else { panic!("it can't be read") };
+        assert!(matches!(item.form, Form::Delta { .. }), "{item:?}");
+    });
+}
+
 #[test]
 fn drives_that_were_all_taken_for_lost_bring_their_values_back() {
     tell(cold(3, secs(5)), |cluster| {

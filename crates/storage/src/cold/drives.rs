@@ -290,6 +290,14 @@ impl Drives {
             || files.get(id).is_some_and(|file| file.state == State::Gone)
     }
 
+    /// Whether its live bytes are among the [`Drives::unreachable_bytes`].
+    pub fn is_unreachable(&self, id: SegmentId, files: &ColdFiles) -> bool {
+        id.drive().is_some_and(|number| {
+            self.get(number).is_none_or(|drive| drive.state() != DriveState::Up)
+                || files.get(id).is_some_and(|file| matches!(file.state, State::Gone | State::Doubted))
+        })
+    }
+
     /// Live, on those that are away.
     pub fn away_bytes(&self, files: &ColdFiles) -> u64 {
         let away = self.accounts.iter().filter(|drive| drive.is_away());

@@ -2,7 +2,7 @@
 
 use super::Store;
 use crate::{
-    DrivePolicy, Located, Result,
+    DrivePolicy, Located, Place, Record, Result,
     cleanup::search::disk_bytes,
     cold::{Account, Cold, Context, Flash, Removal},
     disk::{Done, JobId},
@@ -10,7 +10,7 @@ use crate::{
     read::{Reading, Source},
     rewrite::Copied,
 };
-use oncekv_types::Tiers;
+use oncekv_types::{Key, Tiers};
 
 /// What the node asks.
 impl Store {
@@ -41,6 +41,25 @@ impl Store {
     pub fn is_on_away_drive(&self, blob: &Located) -> bool {
         let drive = blob.place().extents().first().and_then(|extent| extent.segment.drive());
         drive.and_then(|number| self.cold.drives.get(number)).is_some_and(Account::is_away)
+    }
+
+    /// Whether all its blobs can be read here, for all that is known. Only then may anything be built on them.
+    pub fn has_all_blobs(&self, record: &Record) -> bool {
+        !record.needs_repair() && !record.slots().any(|slot| self.is_unreachable(&slot.place))
+    }
+
+    /// Lists those of the key's blobs for repair that are among the [`Store::unreachable_bytes`], since they are needed now.
+    pub fn list_unreachable(&mut self, key: &Key) -> Result<()> {
+        if self.unreachable_bytes() > 0 {
+            let mut blobs = Vec::from_iter(self.view().item(key)?.iter().flat_map(|record| record.locate_all(key)));
+            blobs.retain(|blob| self.is_unreachable(blob.place()));
+            blobs.iter().try_for_each(|blob| self.items().mark_lost(blob).map(drop))?;
+        }
+        Ok(())
+    }
+
+    fn is_unreachable(&self, place: &Place) -> bool {
+        place.extents().first().is_some_and(|extent| self.cold.drives.is_unreachable(extent.segment, &self.space.cold))
     }
 
     pub(super) fn tiers(&self, flash_capacity_bytes: u64) -> Option<Box<Tiers>> {

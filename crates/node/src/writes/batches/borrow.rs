@@ -71,7 +71,8 @@ pub async fn secure(cx: &Cx, staged: Vec<(Key, Version)>) -> Served<()> {
     }
     for (key, version) in &staged {
         let record = cx.env(|env| env.store.view().item(key))?;
-        record.filter(|record| record.item.version == *version && !record.needs_repair()).ok_or(Fail::Lost)?;
+        let is_held = |record: &_| cx.env(|env| env.store.has_all_blobs(record));
+        record.filter(|record| record.item.version == *version && is_held(record)).ok_or(Fail::Lost)?;
     }
     let checkpoint = cx.env(|env| env.store.request_checkpoint());
     while cx.env(|env| env.store.checkpointed() < checkpoint) {
