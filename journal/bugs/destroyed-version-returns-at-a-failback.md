@@ -11,3 +11,6 @@
 A tombstone for each destroyed version would have cost less. But a purge erases it, and a purge is what often follows. Dates don't tell either, since clients give them, and moves keep them.
 
 **Test.** `the_old_site_keeps_a_version_destroyed_that_the_new_one_has_replaced_or_brought_back` and `a_drill_at_a_third_site_keeps_a_version_destroyed_that_has_been_replaced_since`.
+
+**Later finds.** A change of tags puts the same version again, and lost that stamp. A target that had destroyed its only version followed as an empty one. And tags that only the target had were not listed.
+See `the_old_site_keeps_its_only_version_destroyed_though_the_new_one_has_tagged_it` and `the_old_site_keeps_tags_that_never_left_it`.

@@ -38,11 +38,13 @@ impl Access {
         Ok((copied(exported(own), prefix, serial_floor), source))
     }
 
-    /// As of now: the copies that share keys with the prefix, and a number that rises whenever any copy ends.
-    pub async fn copies_overlapping(&self, prefix: &str) -> Result<(Vec<String>, u64), Error> {
-        let table = self.all_rules().await?;
+    /// The copies that share keys with the prefix, and a number that rises whenever any copy ends. That is as of now, or as this node
+    /// last heard if the system range is down. No copy begins or ends meanwhile, and it is just when backups are wanted.
+    pub async fn copies_overlapping(&self, prefix: &str) -> (Vec<String>, u64) {
+        let _or_it_is_down = self.rules.refresh().await;
+        let Some(table) = self.rules.cached_table() else { return Default::default() };
         let overlaps = |other: &String| other.starts_with(prefix) || prefix.starts_with(other);
-        Ok((copies(&table).into_keys().filter(overlaps).collect(), serial_offset(&table)))
+        (copies(&table.records).into_keys().filter(overlaps).collect(), serial_offset(&table.records))
     }
 
     /// Returns once every write that a client has sent there is decided, and no later one can apply.

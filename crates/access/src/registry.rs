@@ -103,6 +103,10 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         self.copy.latest()?.records.get(name).cloned()
     }
 
+    pub(crate) fn cached_table(&self) -> Option<Arc<Table<T>>> {
+        self.copy.latest()
+    }
+
     /// The names of such records, from the copy.
     pub(crate) fn cached_names(&self, is_wanted: impl Fn(&T) -> bool) -> Vec<String> {
         let table = self.copy.latest();

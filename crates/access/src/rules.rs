@@ -62,8 +62,8 @@ pub(crate) fn table_bytes(table: &Records<PrefixRules>) -> usize {
 pub struct Expiries(Option<Arc<Table<PrefixRules>>>);
 
 impl Expiries {
-    /// The date of the key's nearest one, [if that holds for the item and is later](Expire::since_after).
-    pub fn since_after(&self, key: &str, item: &Item) -> Option<NonZeroU64> {
+    /// The date of the key's nearest one, [if the item's own would mislead](Expire::since_for).
+    pub fn since_for(&self, key: &str, item: &Item) -> Option<NonZeroU64> {
         let table = &self.0.as_ref()?.records;
         let nearest = (0..=key.len()).rev().filter_map(|end| table.get(key.get(..end)?)).find_map(|rules| {
             let own = rules.rule.and_then(|rule| rule.expire);
@@ -73,7 +73,7 @@ impl Expiries {
                 None => own.map(Some),
             }
         });
-        nearest??.since_after(item)
+        nearest??.since_for(item)
     }
 }
 
@@ -127,6 +127,12 @@ impl Access {
     /// No rule has had such a one, unless its own call was under way too. It lacks the table's offset.
     async fn next_serial(&self) -> Result<u64, Error> {
         Ok(self.rules.serial_in_this_era().await?.max(1) + 1)
+    }
+
+    /// By this node's copy, however old that is.
+    pub fn has_expiries(&self) -> bool {
+        let has_expiry = |rules: &PrefixRules| rules.copy.is_some() || rules.rule.is_some_and(|it| it.expire.is_some());
+        self.rules.cached_table().is_some_and(|table| table.records.values().any(has_expiry))
     }
 
     /// From no earlier than the last change that has been answered, unless the system range is down and no peer has them.

@@ -158,7 +158,7 @@ pub struct Record {
     /// That of the latest rule of expiry that was there when it was written. It comes as `id` does, from release 0.7.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rule_serial: Option<u64>,
-    /// A rule of expiry holds for it, though that is dated later. This is the rule's date, in RFC 3339. It comes only with values
+    /// A rule of expiry holds for it though that is dated later, or spares it though that is earlier. This is the rule's date, in RFC 3339. It comes only with values
     /// and attributes, and from format 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rule_since: Option<String>,

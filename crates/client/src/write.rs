@@ -173,7 +173,7 @@ impl Write<String> {
         self.time_header(MODIFIED, time)
     }
 
-    /// Beside that time: the rule of expiry with [this date](oncekv_api::Record::rule_since) holds for the value here too.
+    /// Beside that time: the rule of expiry with [this date](oncekv_api::Record::rule_since) treats the value here as at its source.
     pub fn rule_since(self, time: SystemTime) -> Self {
         self.time_header(oncekv_api::RULE_SINCE, time)
     }

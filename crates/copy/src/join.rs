@@ -1,6 +1,7 @@
 //! Makes a prefix a copy: it writes the plan, locks the prefix, and decides whether the copy may follow its source.
 //!
-//! One rule decides that. A target follows only if it is empty, or has gained nothing of its own since the two sites were last equal.
+//! One rule decides that. A target follows only if it has no change of its own since the two sites were last equal, or if they
+//! never were, is empty.
 
 use crate::{
     Divergence, Error, Result, Site, Transport,
@@ -175,17 +176,15 @@ async fn prepare_mirror<T: Transport>((source, target): (&Site<T>, &Site<T>), na
     let (state, gives) = match &plan.note.base {
         _ if plan.note.state == (State::Joining { overwrites: true }) => (State::Following, None),
         Some(base) if !has_changed(target, Some(&base.target)).await? => (State::Following, Some(base.source.clone())),
-        _ if !has_changed(target, None).await? => (State::Following, None),
         Some(_) => {
             // Both sites may have expired the same keys, or a purge may only have made it forget.
             let mut has_own = false;
             let listed = list_losses((source, target), sites, &mut |_| has_own = true).await?;
             plan.note.source_seen = Some(listed.point);
-            (
-                if listed.has_base && !has_own { State::Following } else { State::Diverged(Divergence::TargetChanged) },
-                None,
-            )
+            let follows = !has_own && (listed.has_base || !has_changed(target, None).await?);
+            (if follows { State::Following } else { State::Diverged(Divergence::TargetChanged) }, None)
         }
+        None if !has_changed(target, None).await? => (State::Following, None),
         None if plan.note.follows_earlier_mirror => (State::Diverged(Divergence::EarlierMirror), None),
         None => (State::Diverged(Divergence::Unrelated), None),
     };

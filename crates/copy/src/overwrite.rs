@@ -7,7 +7,7 @@ use crate::{
     site::plan_point,
 };
 use oncekv_api::copy::{Base, Entry, SourceState, State};
-use oncekv_types::{CutView, Key, Point, Row, Span, Stamp};
+use oncekv_types::{CutView, Key, Point, Row, Span, Stamp, TAGS};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Something that following the source would take from the target.
@@ -164,11 +164,12 @@ impl<T: Transport> Comparison<'_, T> {
         for Entry { position, row, is_mirrored, .. } in page {
             let (key, own) = (position.installed().client_key(), row.expect("it has a value"));
             let mut theirs = theirs.get(&key).into_iter().flatten();
+            let has_its_tags = |it: &Row| it.attributes.get(TAGS) == own.attributes.get(TAGS);
+            let is_same =
+                |it: &Row| it.version == own.version || (it.first_version == own.first_version && has_its_tags(it));
             let replaces = |it: &Row| it.replaced_unix_ms.is_none() && it.modified_unix_ms > own.modified_unix_ms;
             let kind = match position {
-                _ if theirs.clone().any(|it| it.version == own.version || it.first_version == own.first_version) => {
-                    continue;
-                }
+                _ if theirs.clone().any(is_same) => continue,
                 _ if position.is_staged_row() => LossKind::Staged,
                 _ if position.is_in_history() => LossKind::Version,
                 // The target is only behind: the earlier mirror would have replaced it next.

@@ -214,7 +214,7 @@ struct Writer {
     modified_given: bool,
     /// Only if the records are to have all that a restore needs.
     access: Option<Access>,
-    /// From after the snapshot, once an item has had a rule's serial.
+    /// From after the snapshot, once any may bear on an item.
     expiries: Option<Expiries>,
     count: u64,
     /// For the batch that is being sent.
@@ -240,7 +240,7 @@ impl Writer {
             let has_serial = |entry: &ScanEntry| matches!(entry, ScanEntry::Item { item, .. } if item.stamped.is_some_and(|it| it.rules.is_some()));
             if let Some(access) = &self.access
                 && self.expiries.is_none()
-                && batch.entries.iter().any(has_serial)
+                && (batch.entries.iter().any(has_serial) || access.has_expiries())
             {
                 self.expiries = Some(access.expiries().await);
             }
@@ -315,7 +315,7 @@ impl Writer {
             let stored = value.as_ref().filter(|_| self.attributes);
             let parts = stored.map(|stored| unlisted_parts(&item, stored.bytes())).transpose()?.flatten();
             let is_kept = item.replaced_unix_ms().is_some();
-            let rule_since = self.expiries.as_ref().and_then(|expiries| expiries.since_after(&name, &item));
+            let rule_since = self.expiries.as_ref().and_then(|expiries| expiries.since_for(&name, &item));
             let record = Record {
                 key: name,
                 version: item.version.to_string(),

@@ -16,7 +16,7 @@ use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 use std::collections::BTreeMap;
 
 /// Names the header and the attribute. Both are written like a query.
-pub const TAGGING: &str = "x-amz-tagging";
+pub const TAGGING: &str = oncekv_types::TAGS;
 pub const COUNT: HeaderName = HeaderName::from_static("x-amz-tagging-count");
 
 const MAX_TAGS: usize = 10;
@@ -146,9 +146,10 @@ impl Call<'_> {
                 // They must leave it small enough to be copied.
                 crate::attributes::for_copy(&Item { attributes: attributes.clone(), ..item.clone() })?;
             }
-            let rule_since = match item.stamped.and_then(|it| it.rules) {
-                Some(_) => self.store.access.expiries().await.since_after(&target.key.name(), &item),
-                None => None,
+            let access = &self.store.access;
+            let rule_since = match item.stamped.is_some_and(|it| it.rules.is_some()) || access.has_expiries() {
+                true => access.expiries().await.since_for(&target.key.name(), &item),
+                false => None,
             };
             let date = GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date(), rule_since };
             let is_suspended = item.id() == VersionId::Null;

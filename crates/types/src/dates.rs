@@ -121,7 +121,7 @@ pub struct GivenDate {
     pub unix_ms: u64,
     /// Format 5. Where it comes from, [an earlier value had it too](Item::shares_date).
     pub is_shared: bool,
-    /// Format 7. There a rule of expiry with this [later date](crate::Expire::since_after) held for it. Its leader logs only a serial.
+    /// Format 7. There the rule of expiry with this date [went against its own](crate::Expire::since_for). Its leader logs only a serial.
     pub rule_since: Option<NonZeroU64>,
 }
 

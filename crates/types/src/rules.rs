@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, num::NonZeroU64, ops::Bound, time::Duration};
 pub const RULES: &str = "rules";
 /// The attribute of a value whose put gave it an expiry.
 pub const EXPIRES: &str = "oncekv-expires-unix-ms";
+/// The attribute that has an S3 object's tags. They change while its version keeps its id.
+pub const TAGS: &str = "x-amz-tagging";
 /// The attribute of a new value whose put gave it another date: when it was put, and that date. So backups and mirrors carry it.
 pub const PUT_AT: &str = "oncekv-put-unix-ms";
 
@@ -93,10 +95,20 @@ impl Expire {
         self.serial().is_some_and(has_serial) || self.holds_by_date(item.written_unix_ms())
     }
 
-    /// Its date, if it holds for the item though that seems older. The item's copies must [bring that along](GivenDate::rule_since).
-    pub fn since_after(&self, item: &Item) -> Option<NonZeroU64> {
-        NonZeroU64::new(self.since_unix_ms).filter(|since| since.get() > item.written_unix_ms() && self.holds_for(item))
+    /// Its date, if the item's own would tell wrongly whether it holds. The item's copies must [bring that along](GivenDate::rule_since).
+    pub fn since_for(&self, item: &Item) -> Option<NonZeroU64> {
+        let seems_to_hold = self.since_unix_ms <= first_unix_ms(&item.attributes, item.modified_unix_ms);
+        NonZeroU64::new(self.since_unix_ms).filter(|_| seems_to_hold != self.holds_for(item))
     }
+
+    /// The latest date that a put of the value may get in place of one that lies ahead, if this would otherwise no longer spare it.
+    pub fn last_spared_unix_ms(&self, first: FirstWritten) -> Option<u64> {
+        (self.holds_by_date(first.unix_ms) && !first.is_after(self)).then(|| self.since_unix_ms - 1)
+    }
+}
+
+fn first_unix_ms(attributes: &Attributes, dated_unix_ms: u64) -> u64 {
+    put_unix_ms(attributes, dated_unix_ms).unwrap_or(dated_unix_ms)
 }
 
 /// When a restored or mirrored value was written at its source.
@@ -110,11 +122,11 @@ impl FirstWritten {
     /// For a put that gives this date, before its leader [fixes](fix_expiry) it. `None` if its value is new.
     pub fn of(attributes: &Attributes, GivenDate { unix_ms, rule_since, .. }: GivenDate) -> Option<Self> {
         let is_new = attributes.get(PUT_AT).is_some_and(|text| text.starts_with(UNKNOWN_TIME));
-        (!is_new).then(|| Self { unix_ms: put_unix_ms(attributes, unix_ms).unwrap_or(unix_ms), rule_since })
+        (!is_new).then(|| Self { unix_ms: first_unix_ms(attributes, unix_ms), rule_since })
     }
 
     fn is_after(self, expire: &Expire) -> bool {
-        expire.since_unix_ms <= self.unix_ms || self.rule_since.map(u64::from) == Some(expire.since_unix_ms)
+        (expire.since_unix_ms <= self.unix_ms) != (self.rule_since.map(u64::from) == Some(expire.since_unix_ms))
     }
 }
 

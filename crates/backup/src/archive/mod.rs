@@ -160,7 +160,7 @@ pub struct Lineage {
     /// From the same, its [rule serial](oncekv_api::Record::rule_serial).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serial: Option<u64>,
-    /// From the same, the [date of a rule](oncekv_api::Record::rule_since) that holds for it.
+    /// From the same, the [date of a rule](oncekv_api::Record::rule_since) that goes against its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rule_since_unix_ms: Option<u64>,
 }

@@ -109,7 +109,7 @@ impl Maker {
         let list = if has_long_list { saved.take_list(size_bytes) } else { Vec::new() };
         let (attributes, modified_unix_ms) =
             (saved.attributes.into_iter().collect(), saved.modified_unix_ms.min(LATEST_UNIX_MS));
-        // A rule is dated after all the values that it spares, and any other with an earlier date names it.
+        // A value names the rule if their dates would mislead.
         let rule_since = saved.lineage.rule_since_unix_ms.and_then(NonZeroU64::new);
         let given = GivenDate { rule_since, ..GivenDate::new(modified_unix_ms) };
         let by_date = || self.rules.serial_for(&key, FirstWritten::of(&attributes, given));

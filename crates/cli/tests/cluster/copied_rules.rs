@@ -8,6 +8,8 @@ use crate::{
     restored_histories::{at_each, back_up, refusal, sites},
     standby::follow,
 };
+use oncekv_api::copy::{Change, Records};
+use oncekv_types::{BootId, Content, Install, Installing, Key, Point, Row, Space, Span, Stage, Stamp, Version};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -25,6 +27,17 @@ pub fn versioning(site: &Cluster, body: Option<&str>) -> String {
     [put.query_mut(), get.query_mut()].into_iter().for_each(|query| query.insert("versioning", ""));
     let (method, url) = if body.is_some() { ("PUT", put.sign(hour)) } else { ("GET", get.sign(hour)) };
     s3.send(method, &url.as_str()[endpoint.len()..], &[], body.unwrap_or_default().as_bytes()).text().into()
+}
+
+pub fn tag(site: &Cluster, bucket: &str, name: &str) {
+    let s3 = Node { port: site.node(1).s3_port() };
+    let (endpoint, key) = (format!("http://127.0.0.1:{}", s3.port), Credentials::new(Node::OPEN.0, Node::OPEN.1));
+    let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, bucket.to_owned(), "us-east-1").unwrap();
+    let mut put = bucket.put_object(Some(&key), name);
+    put.query_mut().insert("tagging", "");
+    let url = put.sign(Duration::from_secs(60));
+    let body = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>";
+    assert_eq!(s3.send("PUT", &url.as_str()[endpoint.len()..], &[], body.as_bytes()).status, 200);
 }
 
 fn make_versioned_bucket(site: &Cluster) {
@@ -181,17 +194,48 @@ fn a_rule_that_is_dated_ahead_expires_the_same_objects_once_their_tags_have_chan
     let [site] = sites();
     assert_eq!(site.node(1).s3(Node::OPEN, "PUT", "/tmp", &[], b"").status, 200);
     put_around_a_rule_that_is_dated_ahead(&site);
-    let s3 = Node { port: site.node(1).s3_port() };
-    let (endpoint, key) = (format!("http://127.0.0.1:{}", s3.port), Credentials::new(Node::OPEN.0, Node::OPEN.1));
-    let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, "tmp", "us-east-1").unwrap();
-    for name in ["before", "after"] {
-        let mut put = bucket.put_object(Some(&key), name);
-        put.query_mut().insert("tagging", "");
-        let (url, tags) = (put.sign(Duration::from_secs(60)), "<Tag><Key>a</Key><Value>b</Value></Tag>");
-        let body = format!("<Tagging><TagSet>{tags}</TagSet></Tagging>");
-        assert_eq!(s3.send("PUT", &url.as_str()[endpoint.len()..], &[], body.as_bytes()).status, 200);
-    }
+    ["before", "after"].iter().for_each(|name| tag(&site, "tmp", name));
     assert_the_rule_spares_only(&site, "tmp/before\n");
+}
+
+/// As release 0.6.0 restored a file that was dated ahead.
+fn store_dated_ahead(site: &Cluster, names: &[&str]) {
+    let (value, whole) = (oncekv_types::Value::new("keep".into()), Span::prefix(Key::new(Space::User, "")));
+    let mut rows = Records::of(&Change::Stage);
+    for (serial, name) in (1..).zip(names) {
+        let (version, content) = (Version { boot: BootId(7), serial }, Some(Content::whole(value.clone())));
+        let (first_version, modified_unix_ms) = (version, 32_000_000_000_000);
+        let row = Some(Row { version, first_version, size_bytes: 4, modified_unix_ms, ..Row::default() });
+        let stage = Stage { ticket: Stamp(u64::MAX), round: 1, order: None, row, content, guard: None };
+        rows.push(&(Key::user(name).unwrap(), &stage), stage.content.as_ref());
+    }
+    let install = Records::of(&Change::Install(Install::new(whole, Point::NOW, Installing::UpTo(1)).into()));
+    for body in [rows, install].map(bytes::Bytes::from) {
+        assert_eq!(crate::http::exchange(site.port, "POST", "/v1/copy/write", &[], &body).status, 200);
+    }
+}
+
+#[test]
+fn a_rule_spares_an_earlier_value_that_is_dated_ahead_also_once_it_is_tagged_or_restored() {
+    let [site, empty, with_rules] = sites();
+    assert_eq!(site.node(1).s3(Node::OPEN, "PUT", "/tmp", &[], b"").status, 200);
+    store_dated_ahead(&site, &["tmp/restored", "tmp/tagged"]);
+    rule(&site, "set tmp/ --expire 1h");
+    let mut settings = crate::locks::settings_of(site.node(1), "");
+    settings["rules"]["tmp/"]["rule"]["expire"]["since_unix_ms"] = 1_000_000_000_000u64.into();
+    crate::locks::replace_settings(site.node(1), &settings);
+    let archive = back_up(&site, "1.tar");
+    tag(&site, "tmp", "tagged");
+    let tagged = || site.node(1).get("/v1/scan?prefix=tmp/tagged&modified_given=true").lines().remove(0);
+    assert!(tagged()["modified"].as_str() > Some("2900") && tagged()["rule_serial"].is_null(), "{}", tagged());
+    rule(&with_rules, "set own/ --expire 1h");
+    with_rules.run(&format!("restore {archive}")).text();
+    empty.run(&format!("restore {archive}")).text();
+    for site in [&site, &empty, &with_rules] {
+        put(site, "tmp/restored", "a mistake");
+        site.run(&format!("restore {archive} --prefix tmp/restored --overwrite")).text();
+        assert_the_rule_spares_only(site, "tmp/restored\ntmp/tagged\n");
+    }
 }
 
 #[test]

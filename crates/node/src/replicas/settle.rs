@@ -16,7 +16,7 @@ use crate::{
 use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Action, Command, Durable, Proposal, WriteCommand};
-use oncekv_storage::{Result, log::NewEntry};
+use oncekv_storage::{Record, Result, log::NewEntry};
 use oncekv_types::{
     EntryTime, Error, FirstWritten, Form, Format, GivenDate, LogIndex, Position, RangeId, Space, Span, Value, Version,
     fix_expiry,
@@ -88,7 +88,7 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
         command.put_mut().into_iter().for_each(|put| fix_expiry(&mut put.attributes, env.late_unix_ms()));
         if env.formats.active() >= Format::SEVENTH {
-            fix_date(&mut command, time.unix_ms);
+            fix_date(env, &mut command, first, time.unix_ms);
         }
         let time = Some(EntryTime { rules, ..time });
         // A resend has needed it only for that.
@@ -106,15 +106,23 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
     replicas.touch(range);
 }
 
-/// A client can give no date that lies ahead. A mirror and a purge keep the one that a value has.
-fn fix_date(command: &mut WriteCommand, now_unix_ms: u64) {
-    let is_client_s = command.key.is_in(Space::User) && command.mirror.is_none();
+/// A client can give no date that lies ahead. A mirror, a purge and a change of tags keep the one that a value has.
+fn fix_date(env: &Env, command: &mut WriteCommand, first: Option<FirstWritten>, now_unix_ms: u64) {
+    let (key, id) = (&command.key, command.keep.as_ref().and_then(|keep| keep.first_version()));
+    let is_client_s = key.is_in(Space::User) && command.mirror.is_none();
     if let Action::Put(put) = &mut command.action
         && let Some(given) = put.date
         && is_client_s
         && !matches!(put.form, Form::Rewritten { .. })
     {
-        put.date = Some(GivenDate { rule_since: None, ..given }.at_most(now_unix_ms, &mut put.attributes));
+        let has_it = |old: Record| Some(old.item.first_version()) == id && old.item.modified_unix_ms == given.unix_ms;
+        let date = GivenDate { rule_since: None, ..given };
+        put.date = Some(date);
+        if given.unix_ms > now_unix_ms && !env.store.view().item(key).is_ok_and(|old| old.is_some_and(has_it)) {
+            let expire = env.rules.latest().rule(key).and_then(|rule| rule.expire);
+            let spared_unix_ms = expire.zip(first).and_then(|(expire, first)| expire.last_spared_unix_ms(first));
+            put.date = Some(date.at_most(now_unix_ms.min(spared_unix_ms.unwrap_or(u64::MAX)), &mut put.attributes));
+        }
     }
 }
 

@@ -28,7 +28,12 @@ impl Applying<'_> {
         let first_stamp = old.filter(|_| replica.stamps.tracks_histories()).map(Item::first_stamp);
         let replacement = Replacement { key, old, keep, searched, marker, unix_ms, order };
         let mut keeping = replacement.plan(self.env.store.view(), range, &mut replica.full_keys)?;
-        keeping.iter_mut().for_each(|keeping| keeping.first_stamp = first_stamp);
+        if let Some(keeping) = &mut keeping {
+            keeping.first_stamp = first_stamp;
+            // A change of tags puts the same version again.
+            keeping.next.first_stamp =
+                first_stamp.filter(|_| keeping.next.first_version == old.map(Item::first_version));
+        }
         Ok(keeping)
     }
 

@@ -176,6 +176,34 @@ fn a_node_that_has_long_been_silent_vouches_for_nobody_beyond_a_cut() {
     });
 }
 
+/// Kills two of the first four nodes, and gives those.
+fn stop_the_system_range(cluster: &mut Cluster) -> [usize; 2] {
+    let ranges = Vec::from_iter(cluster.routes(0).into_iter().map(|route| route.range));
+    let system = ranges.iter().find(|range| range.id == RangeId::SYSTEM).unwrap();
+    let stops_the_system_range_but_not_all = |dead: &[usize; 2]| {
+        let is_up = |node| !dead.contains(&cluster.number(node));
+        !system.has_quorum(is_up) && ranges.iter().any(|range| range.has_quorum(is_up))
+    };
+    let mut pairs = (0..4).flat_map(|one| (0..one).map(move |other| [one, other]));
+    let dead = pairs.find(stops_the_system_range_but_not_all).unwrap();
+    dead.into_iter().for_each(|node| cluster.kill(node));
+    dead
+}
+
+#[test]
+fn a_backup_learns_that_no_copy_is_installing_while_the_system_range_is_down() {
+    tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
+        (0..40).for_each(|number| _ = cluster.put(0, &Load::key(number), 30_000).unwrap());
+        cluster.start_servers();
+        cluster.sleep(secs(20));
+        stop_the_system_range(cluster);
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.http(4, None, Request::get("/v1/rules"), "").0, 503);
+        assert_eq!(cluster.http(4, None, Request::get("/v1/copy/seals?prefix=a"), "").0, 200);
+        cluster.stop_servers();
+    });
+}
+
 #[test]
 fn a_node_that_returns_from_a_long_cut_vouches_while_the_system_range_is_down() {
     tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
@@ -184,15 +212,7 @@ fn a_node_that_returns_from_a_long_cut_vouches_while_the_system_range_is_down() 
         cluster.sleep(secs(20));
         cluster.isolate(4, Cut::Drop);
         cluster.sleep(secs(70));
-        let ranges = Vec::from_iter(cluster.routes(0).into_iter().map(|route| route.range));
-        let system = ranges.iter().find(|range| range.id == RangeId::SYSTEM).unwrap();
-        let stops_the_system_range_but_not_all = |dead: &[usize; 2]| {
-            let is_up = |node| !dead.contains(&cluster.number(node));
-            !system.has_quorum(is_up) && ranges.iter().any(|range| range.has_quorum(is_up))
-        };
-        let mut pairs = (0..4).flat_map(|one| (0..one).map(move |other| [one, other]));
-        let dead = pairs.find(stops_the_system_range_but_not_all).unwrap();
-        dead.into_iter().for_each(|node| cluster.kill(node));
+        let dead = stop_the_system_range(cluster);
         cluster.heal_network();
         cluster.sleep(secs(10));
         for node in cluster.nodes().filter(|node| !dead.contains(node)) {

@@ -6,7 +6,7 @@ use super::{
     *,
 };
 use crate::{
-    copied_rules::bucket,
+    copied_rules::{bucket, tag},
     restored_histories::at_each,
     versions::{destroy, history},
 };
@@ -187,6 +187,31 @@ fn the_old_site_keeps_a_version_destroyed_that_the_new_one_has_replaced_or_broug
     }
     ["back", "replaced", "saved"].iter().zip([0, 2, 2]).for_each(|(key, place)| destroy(&west, key, place));
     assert_eq!(losses(&west, &east, ""), ["value saved"]);
+}
+
+#[test]
+fn the_old_site_keeps_its_only_version_destroyed_though_the_new_one_has_tagged_it() {
+    let [east, west] = sites();
+    assert_eq!(bucket(&east, "PUT"), 200);
+    versioning(&east, Some("Enabled"));
+    put(&east, "docs/a", "secret");
+    mirror_each(&east, &west, &["--once", "--promote"]);
+    destroy(&east, "docs/a", 0);
+    tag(&west, "docs", "a");
+    mirror(&west, &east, "--once").fails_with("has changed since");
+    assert_eq!(losses(&west, &east, ""), ["destroy docs/a"]);
+}
+
+#[test]
+fn the_old_site_keeps_tags_that_never_left_it() {
+    let [east, west] = sites();
+    assert_eq!(bucket(&east, "PUT"), 200);
+    put(&east, "docs/a docs/b", "1");
+    mirror_each(&east, &west, &["--once", "--promote"]);
+    tag(&east, "docs", "a");
+    tag(&west, "docs", "b");
+    mirror(&west, &east, "--once").fails_with("has changed since");
+    assert_eq!(losses(&west, &east, ""), ["value docs/a"]);
 }
 
 #[test]
