@@ -38,6 +38,9 @@ We had expected ext4 to keep a lone writer's appends together. A trace of the ar
 
 ## What is left
 
+- Beside an import, the p99 of gets among three nodes was 54, 152 and 249 ms in three runs on a quiet machine. In a traced run one node's drives read 1.8 times what the others' did.
+  Its moves then have the least of the arm, and pace all puts. In one run on a busy machine, 59 puts got 504 and were tried again. That was not traced. Reads should follow how busy drives are.
+- An earlier build's import once took 95 MB/s a drive, and 471 MiB. Its arms sought nearly twice as often, perhaps for a follower's catch-up.
 - A lost drive's values are a quarter of each peer's, so its repair seeks for nearly every value. Eight peer drives then allow about 180 MB/s. Beside saves it also keeps to the budget for copies, which gave about 60.
 - After an import, each step holds a few keys of every range. Reading ahead pays only while a range's part of a step is a MiB or so. On full-size drives that part is one value,
   and a scan then gets a seek for each, on all drives at once. Steps of a sweep hold neighbouring keys at any size.
