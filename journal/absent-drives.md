@@ -27,6 +27,9 @@ The price is highest for a lost drive, whose repair may take a day or two. A val
 - **"I lack it" is not true of a drive that is away.** `recover` removes a key once every survivor has said so. Failing the whole call would have stopped
   every catch-up from that node, so the lender gives what it has, as `ValuesAtHand`, and only `recover` takes that for a failure.
 - **A timer is not the operator's word.** `repair.after` has usually passed before anyone runs `recover`. So the preview names the nodes with lost drives, and its code covers them.
+- **A base in the leader's cache hid that its drive was away.** Whole saves became deltas on it, and followers looked only for marks. Whatever builds on a blob now asks
+  whether that can be read, and a follower marks and fetches such a base first.
+- **A leader without its drive filled its flash,** and refused puts that the other two had room for. It now hands over.
 - **A round of repair may take hours,** and a follower takes no delta whose base it lacks. With the other follower away, that stopped the range's writes. Such bases now go first.
 
 Repair works on 16 ranges at once only on a node with drives, and picks either peer at random. Without drives it is serial, as before.

@@ -284,7 +284,11 @@ impl Cluster {
             DriveJob::List => "drive: list",
             DriveJob::SetLabel(_) => "drive: label",
         });
-        machine.media().drives[bay].perform(&job, room_bytes)
+        let done = machine.media().drives[bay].perform(&job, room_bytes);
+        if let Done::Failed(DiskError::Away(cause)) = &done {
+            self.end_mount(node, bay, Absence::Failed(cause.clone()));
+        }
+        done
     }
 
     /// Nobody waits for the job any more.

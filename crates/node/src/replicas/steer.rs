@@ -74,12 +74,14 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
 }
 
 /// Hands over to a member that more nodes can reach, that can finish a merge, that has the values which a stand-in must
-/// fetch for each read, or that is not catching up while this node is. Placement may be out of reach too.
+/// fetch for each read, or that is fit while this node catches up or lacks a drive. Placement may be out of reach too.
 fn yield_to_better(replicas: &mut Replicas, env: &Env, range: RangeId) {
     let (replica, peers) = (replicas.at(range), &env.peers);
     let own = peers.broken_links(env.id);
     let merger = better_merger(replica, env);
-    let relieves = |node| replica.group.is_standing_in() || (peers.own().is_behind && peers.is_fit_to_lead(node));
+    // Without its drive it may run out of room, and would then refuse puts that the others could store.
+    let is_hampered = peers.own().is_behind || env.store.unreachable_bytes() > 0;
+    let relieves = |node| replica.group.is_standing_in() || (is_hampered && peers.is_fit_to_lead(node));
     let does_better = |node| (Some(node) == merger || relieves(node)) && is_as_reachable(env, node);
     let to = successor_among(replica, env, |node| peers.broken_links(node) < own || does_better(node));
     if let Some(to) = to.filter(|_| replica.may_steer(env.now.moment)) {

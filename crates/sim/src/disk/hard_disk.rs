@@ -40,6 +40,9 @@ impl HardDisk {
             DriveJob::Read { regions, .. } => {
                 return Done::Read(regions.iter().map(|region| read(&self.files, region)).collect());
             }
+            DriveJob::Append(run) if self.len_bytes(run.region.file).unwrap_or(0) != run.region.offset_bytes => {
+                return Done::Failed(DiskError::Away("the file is not as long as it was left".into()));
+            }
             DriveJob::Append(run) => {
                 let blocks = room_bytes.saturating_sub(self.used_bytes()) as usize / BLOCK;
                 self.write(run, blocks);

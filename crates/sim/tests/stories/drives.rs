@@ -90,6 +90,19 @@ fn while_a_drive_is_away_only_its_own_node_may_stop_and_its_return_copies_nothin
 }
 
 #[test]
+fn puts_go_on_while_a_former_leaders_drive_is_away_and_its_flash_is_full() {
+    let mut shape = cold(3, secs(600));
+    shape.settings.storage = Shape::tiny().settings.storage;
+    (shape.settings.storage.cold.sweep_above_percent, shape.settings.storage.cold.sweep_to_percent) = (0, 0);
+    tell(shape, |cluster| {
+        put_cold_values(cluster, KEYS);
+        let [leader, other, _] = members(cluster, &Load::key(0));
+        unmount(cluster, leader);
+        fill(cluster, other, KEYS..KEYS + 300, 20_000);
+    });
+}
+
+#[test]
 fn a_drain_waits_for_another_members_drive_but_not_for_its_own_nodes() {
     for place in 0..2 {
         tell(cold(4, secs(600)), |cluster| {
