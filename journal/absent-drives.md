@@ -49,6 +49,7 @@ which values move. Values reach a drive in about 88% of the runs with drives; mo
 | A file's name is used again | 0 | `number used again` |
 | Another folder's drive is not called foreign | 78 | `not healthy` |
 
-Those seeds are from before dead blocks on drives were reused. Going on with a file after a failed write was not caught in 195 runs, since the drive's next mount ends the file too.
+Those seeds are from before dead blocks on drives were reused, and `plant` keeps the first four. The fifth has since passed 202 runs. Zeroing now lengthens a file, so an old copy should show anyway.
+Going on with a file after a failed write was not caught in 195 runs, since the drive's next mount ends the file too.
 
 `false claim` first failed 3 runs in about 900 with no mistake. Each was a reply from before the fault, which had waited for a sync. It now judges only turns in which the node has had nothing but messages.

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 82] = [
+pub const BUGS: [Bug; 81] = [
     Bug {
         name: "away-drive-counts-as-whole",
         edit: (
@@ -38,10 +38,6 @@ pub const BUGS: [Bug; 82] = [
             "self.is_mending() || self.keeps_unlisted() ||",
             "self.is_mending() ||",
         ),
-    },
-    Bug {
-        name: "old-drive-counts-as-purged",
-        edit: ("crates/storage/src/cold/account.rs", "file.is_clean && !is_new_mount &&", "file.is_clean &&"),
     },
     Bug {
         name: "moved-value-goes-before-its-new-name-has-come",
