@@ -363,6 +363,17 @@ impl Items<'_> {
         Ok(true)
     }
 
+    /// Takes it off the list for repair, unless it has died or moved since it was located.
+    pub fn unmark(&mut self, blob: &Located) -> Result<()> {
+        if let Some(old) = self.unchanged(blob)?
+            && let Some(slot) = old.slot(blob.version).filter(|slot| slot.damaged)
+        {
+            let new = old.with_slot(blob.version, Slot { damaged: false, ..slot.clone() });
+            self.replace(&blob.key, Some(&old), Some(new));
+        }
+        Ok(())
+    }
+
     pub fn replace(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) {
         let new = record.as_ref();
         let has_draft = old.is_some_and(|old| old.item.keeps_earlier());

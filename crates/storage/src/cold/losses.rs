@@ -1,6 +1,6 @@
 //! Finds the blobs of lost drives and of files that have gone, so that they are listed for repair.
 //!
-//! They keep their places, and their files stay. So if no peer has one, and its drive returns, it is read from there.
+//! They keep their places, and their files stay. So if the drive returns, each is read from there, and stays there.
 //! A blob may pass to a key that has been visited. So the keys are walked again and again, until none of it is live.
 
 use super::{

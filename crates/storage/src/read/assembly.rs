@@ -40,7 +40,7 @@ impl Assembly {
 
     /// Does nothing the second time.
     pub fn run(&self, regions: &[Result<Bytes>]) {
-        let State { source, covers, found: Found { wanted, values, faults, met_away_drive }, to_cache } =
+        let State { source, covers, found: Found { wanted, values, faults, recovered, met_away_drive }, to_cache } =
             &mut *self.state();
         let Some(covers) = covers.take() else { return };
         let piece = |extent: &Extent| {
@@ -59,7 +59,10 @@ impl Assembly {
                 continue;
             }
             match pieces.map(|pieces| assemble(pieces, blob.fingerprint)) {
-                Ok(Some(found)) => *value = Some(found),
+                Ok(Some(found)) => {
+                    *value = Some(found);
+                    recovered.extend((blob.slot.damaged && !blob.place().is_on_flash()).then_some(at));
+                }
                 Ok(None) => faults.push((at, "wrong checksum".into())),
                 Err(DiskError::Away(_)) => *met_away_drive = true,
                 Err(error) => faults.push((at, error.to_string())),

@@ -7,6 +7,7 @@ use crate::{
     cold::{Account, Cold, Context, Flash, Removal},
     disk::{Done, JobId},
     jobs::{ColdTask, Finder, Task},
+    model::Extent,
     read::{Reading, Source},
     rewrite::Copied,
 };
@@ -229,6 +230,16 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// For a blob that is listed for repair, and has been read from its drive. To write it anew would take all of a returned
+    /// drive's room a second time, since none of its files would be empty until the end.
+    pub(super) fn take_back(&mut self, blob: &Located) -> Result<()> {
+        let has_lost = |extent: &Extent| self.cold.drives.has_lost(extent.segment, &self.space.cold);
+        if blob.place().extents().iter().any(has_lost) || !self.has_room_to_repair(&blob.key) {
+            return Ok(());
+        }
+        self.items().unmark(blob)
     }
 
     fn read_in_background(&mut self, blobs: Vec<Located>, task: ColdTask) {

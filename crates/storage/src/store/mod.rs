@@ -255,6 +255,7 @@ impl Store {
     fn finish_read(&mut self, job: JobId, done: Done) -> Result<Found> {
         let found = self.reads.finish(job, done)?;
         found.faults.iter().try_for_each(|(at, cause)| self.items().mark_damaged(&found.wanted[*at], cause))?;
+        found.recovered.iter().try_for_each(|&at| self.take_back(&found.wanted[at]))?;
         Ok(found)
     }
 

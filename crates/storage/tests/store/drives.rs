@@ -266,6 +266,15 @@ fn an_old_copy_of_a_drive_shows_though_its_files_have_only_been_refilled_since()
 }
 
 #[test]
+fn a_very_old_copy_of_a_full_drive_is_repaired() {
+    let mut node = Node::aged(true);
+    let old = node.bays(|bays| bays.at("/b").clone());
+    node.overwrite(AGED_KEYS);
+    node.bays(|bays| bays.mount("/b", old));
+    assert!(node.repair() > 0);
+}
+
+#[test]
 fn an_old_flash_finds_what_refills_have_written_over_and_writes_over_none_of_those() {
     let mut node = Node::aged(true);
     node.rig.checkpoint();
@@ -353,6 +362,18 @@ fn a_lost_drive_that_returns_still_has_the_values_that_no_peer_gave() {
     node.put(400..1000);
     node.wait(5);
     assert_eq!(node.unreadable(), 0);
+}
+
+#[test]
+fn a_lost_drive_that_returns_whole_has_no_value_written_anew() {
+    let mut node = Node::loaded();
+    let platter = node.bays(|bays| bays.unmount("/b"));
+    node.wait(2 * LOST_AFTER.as_secs());
+    assert!(node.rig.store.is_missing_any() && node.unreadable() > 0);
+    node.bays(|bays| bays.mount("/b", platter));
+    node.wait(1);
+    // As repair does, before it asks a peer.
+    assert_eq!((node.unreadable(), node.repair()), (0, 0));
 }
 
 #[test]
