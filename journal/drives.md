@@ -83,6 +83,7 @@ A drive that is taken off the list is only read. A copy of the data folder remem
 ## What is left
 
 - If damage takes the index's last checkpoint, the folder's number goes with it, and its drives look foreign. Checking one blob against a drive would prove it the node's.
+- A file that is short keeps its room until all its blobs are repaired. So a very old copy of a node's only drive may leave no room for the repair.
 - A purge remembers clean files only until the next mount.
 - Nothing leaves the flash during a salvage.
 - A drive that keeps going away for less than `repair.after` is never lost, since each return starts that time anew.

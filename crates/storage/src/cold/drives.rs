@@ -210,10 +210,11 @@ impl Drives {
         let Some(&mount) = path.mount.as_ref().ok().filter(|_| self.problem_at(path) == DriveProblem::Starting) else {
             return;
         };
-        let after_last = self.accounts.iter().map(|drive| drive.known.number.0 + 1).max().unwrap_or(0);
-        let numbers = (after_last..DriveNumber::COUNT).chain(0..after_last).map(DriveNumber);
-        let mut numbers = mount.label.owner.map(|owner| owner.number).into_iter().chain(numbers);
-        let Some(number) = numbers.find(|&it| it.0 < DriveNumber::COUNT && self.get(it).is_none()) else { return };
+        // Nothing says which names a forgotten drive has used under its number, so it gets the next that is free.
+        let last = mount.label.owner.map(|owner| owner.number).or(self.accounts.iter().map(|it| it.known.number).max());
+        let first = last.map_or(0, |last| (last.0 % DriveNumber::COUNT + 1) % DriveNumber::COUNT);
+        let mut numbers = (first..DriveNumber::COUNT).chain(0..first).map(DriveNumber);
+        let Some(number) = numbers.find(|&number| self.get(number).is_none()) else { return };
         tracing::info!(path = path.path, "a drive is taken into use");
         let replaced = self.accounts.iter_mut().filter(|it| it.known.path == path.path && it.mount.is_none());
         replaced.for_each(|drive| drive.lose(cx));

@@ -423,6 +423,23 @@ fn a_drive_that_is_taken_off_the_list_is_read_until_it_is_empty_and_never_writte
 }
 
 #[test]
+fn a_forgotten_drive_that_is_listed_again_gives_no_file_an_old_name() {
+    let mut node = Node::loaded();
+    node.delete(0..400);
+    node.wait(10);
+    assert_eq!(node.files(), []);
+    node.bays(|bays| bays.listed.remove("/c"));
+    node.restart();
+    node.rig.checkpoint();
+    assert_eq!(node.drives().len(), 2);
+    node.bays(|bays| bays.listed.insert("/c".into()));
+    node.restart();
+    // The rig fails at a name that is used again.
+    node.put(0..400);
+    assert!(node.drives()[2].live_bytes > 0);
+}
+
+#[test]
 fn a_new_flash_leaves_the_drives_of_the_old_one_alone() {
     let mut node = Node::loaded();
     node.rig.checkpoint();
