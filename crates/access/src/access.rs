@@ -3,7 +3,7 @@
 use crate::{Credentials, Grant, Records, Registry, Role, Secret, Token, browser, holder::Holder};
 use http::{HeaderMap, header};
 use oncekv_service::Service;
-use oncekv_types::{Error, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
+use oncekv_types::{Error, Format, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
@@ -59,6 +59,9 @@ pub enum AccessError {
     /// 409.
     #[error("this prefix is not a copy")]
     NotACopy,
+    /// 409.
+    #[error("{0} needs format {1}; run `oncekv finish-upgrade`")]
+    NeedsFormat(&'static str, Format),
     /// 409.
     #[error(transparent)]
     BucketDiffers(oncekv_types::BucketDiffers),

@@ -24,6 +24,12 @@ impl Api {
         let (write, mut attributes) =
             (self.write_with_id(call, path)?, attributes(&call.head.headers, expiry::attribute(call)?)?);
         let modified_unix_ms = given_date(&call.head.headers)?;
+        // Others rely on these, and a token's holder is not trusted to give true ones.
+        let is_vouched = |(name, _): (&str, &str)| oncekv_api::is_derived(name) || name == PUT_AT;
+        if call.grant.token().is_some() && (modified_unix_ms.is_some() || attributes.iter().any(is_vouched)) {
+            let message = "a token can't give a value its date, S3's ETag or a checksum; this needs an access key";
+            return Err(Failure::new(StatusCode::FORBIDDEN, "forbidden", message));
+        }
         if modified_unix_ms.is_some_and(|given| given.rule_since.is_some()) {
             self.needs_format(oncekv_types::Format::SEVENTH, RULE_SINCE)?;
         }

@@ -66,6 +66,7 @@ pub fn denied(error: AccessError) -> S3Error {
         AccessError::OverlapsCopy | AccessError::NotACopy | AccessError::BucketDiffers(_) => {
             s3_error!(InvalidBucketState, "{error}")
         }
+        AccessError::NeedsFormat(..) => custom(StatusCode::CONFLICT, "OldFormat", error),
         AccessError::TokenExpired => custom(StatusCode::FORBIDDEN, "ExpiredToken", error),
         AccessError::Invalid(_) => s3_error!(InvalidArgument, "{error}"),
         AccessError::NoCredentials

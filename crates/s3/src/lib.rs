@@ -80,7 +80,7 @@ impl S3 {
         names: Names,
         upload_lifetime: Option<Duration>,
     ) -> Arc<Self> {
-        let buckets = catalog::Catalog::start(service.clone());
+        let buckets = catalog::Catalog::start(service.clone(), gate.clone());
         let upload_lifetime = upload_lifetime.unwrap_or(DEFAULT_UPLOAD_LIFETIME);
         let store = Arc::new(store::Store {
             service,

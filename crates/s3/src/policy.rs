@@ -11,6 +11,7 @@ use oncekv_access::{Grant, Role};
 use oncekv_types::Format;
 use s3s::{S3Error, S3Response, S3Result, dto::*, path::S3Path, s3_error};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 /// As on Amazon.
 const MAX_BYTES: usize = 20 << 10;
@@ -93,6 +94,14 @@ impl Statement {
     }
 }
 
+/// Whether the document and its statements are JSON objects. `serde` also takes an array of their fields, in order.
+fn has_objects(text: &str) -> bool {
+    serde_json::from_str(text).is_ok_and(|document: Value| match &document["Statement"] {
+        Value::Array(statements) => statements.iter().all(Value::is_object),
+        statement => statement.is_object(),
+    })
+}
+
 impl TryFrom<String> for Policy {
     type Error = &'static str;
 
@@ -101,7 +110,8 @@ impl TryFrom<String> for Policy {
             return Err("a policy has at most 20 KiB");
         }
         let is_taken = |it: &Document| {
-            it.version.as_deref().is_none_or(|version| ["2008-10-17", "2012-10-17"].contains(&version))
+            has_objects(&text)
+                && it.version.as_deref().is_none_or(|version| ["2008-10-17", "2012-10-17"].contains(&version))
                 && it.statement.all(Statement::opens_objects)
         };
         let document = serde_json::from_str(&text).ok().filter(is_taken).ok_or(
@@ -231,8 +241,10 @@ mod tests {
             ("b/a", "b"),
             ("2012", "2030"),
             (STATEMENT, ""),
+            (STATEMENT, r#"[null,"Allow","*","s3:GetObject","arn:aws:s3:::b/*"]"#),
         ] {
             assert!(parse(old, new).is_err(), "{new}");
         }
+        assert!(Policy::try_from(format!("[null,null,{STATEMENT}]")).is_err());
     }
 }

@@ -34,6 +34,9 @@ use tokio::time::Instant;
 
 const LIBRARY_HEADERS: [&str; 5] =
     ["content-length", "range", "x-amz-checksum-type", "x-amz-mp-object-size", "x-amz-object-attributes"];
+/// How the operations' names begin. A bucket's rules may name other users' prefixes.
+const NOT_FOR_TOKENS: [&str; 5] =
+    ["PutBucket", "DeleteBucket", "GetBucketCors", "GetBucketLifecycle", "GetBucketPolicy"];
 const ACL: &str = "x-amz-acl";
 const COPY_SOURCE: &str = "x-amz-copy-source";
 
@@ -116,7 +119,7 @@ impl S3Access for Admission {
         if grant.token().is_some() {
             // So that the audit log names it beside a refusal here too.
             request.extensions_mut().get::<Caller>().expect("the gate names the caller").answer_under(&grant);
-            if ["PutBucket", "DeleteBucket", "GetBucketPolicy"].iter().any(|start| operation.starts_with(start)) {
+            if NOT_FOR_TOKENS.iter().any(|start| operation.starts_with(start)) {
                 grant.require_access_key().map_err(denied)?;
             }
         }

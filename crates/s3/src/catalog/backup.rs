@@ -5,6 +5,7 @@ use crate::catalog::{self, BucketRecord, Catalog, MAX_BUCKETS, MAX_BYTES_WITH_RU
 use futures_util::future::BoxFuture;
 use oncekv_access::{AccessError, Exported, Grant, REFRESH_INTERVAL, Records, Role};
 use oncekv_service::Service;
+use oncekv_types::Format;
 use serde::de::{self, Deserializer as _, MapAccess};
 use serde_json::{
     Map, Value,
@@ -28,7 +29,7 @@ impl Exported for Catalog {
         Box::pin(async {
             let mut present = self.valid_records().await?;
             let _turn = self.parsing.lock().await;
-            let more = parse(records)?;
+            let more = self.parse(records)?;
             if more.values().any(|record| record.policy.is_some()) {
                 caller.require(Role::Owner)?;
             }
@@ -43,7 +44,7 @@ impl Exported for Catalog {
         records: &'a RawValue,
     ) -> BoxFuture<'a, Result<(), AccessError>> {
         // Edits take turns, so only one request at a time holds its records parsed.
-        Box::pin(async { self.through(through).edit(None, |present| add_parsed(present, parse(records)?)).await })
+        Box::pin(async { self.through(through).edit(None, |present| add_parsed(present, self.parse(records)?)).await })
     }
 
     fn replace<'a>(
@@ -55,7 +56,7 @@ impl Exported for Catalog {
     ) -> BoxFuture<'a, Result<(), AccessError>> {
         let replace = move |present: &mut Records<BucketRecord>| {
             present.retain(|name, _| !format!("{name}/").starts_with(prefix));
-            let mut more = for_copy(parse(records)?, caller, prefix);
+            let mut more = for_copy(self.parse(records)?, caller, prefix);
             more.retain(|name, _| !present.contains_key(name));
             add_parsed(present, more)
         };
@@ -96,7 +97,7 @@ impl Exported for Catalog {
                 }
                 let ruled = |record: &BucketRecord| record.has_rules.then_some(record.created_unix_ms);
                 let before = present.remove(name).as_ref().and_then(ruled);
-                add_parsed(present, parse(&added)?)?;
+                add_parsed(present, self.parse(&added)?)?;
                 // Parting a bucket from its rules ends its versioning.
                 if before.is_some() && before != present.get(name).and_then(ruled) {
                     caller.require(Role::Admin)?;
@@ -122,11 +123,19 @@ fn for_copy(buckets: Records<BucketRecord>, caller: &Grant, prefix: &str) -> Rec
     buckets.into_iter().filter_map(copied).collect()
 }
 
-fn parse(records: &RawValue) -> Result<Records<BucketRecord>, AccessError> {
-    if records.get().len() > MAX_BYTES {
-        return Err(TOO_MUCH);
+impl Catalog {
+    fn parse(&self, records: &RawValue) -> Result<Records<BucketRecord>, AccessError> {
+        if records.get().len() > MAX_BYTES {
+            return Err(TOO_MUCH);
+        }
+        let buckets = serde_json::Deserializer::from_str(records.get()).deserialize_map(ValidBuckets);
+        let buckets = buckets.map_err(|_| MALFORMED)?;
+        // A node of release 0.6.0 would not serve by it, and would drop it with its next change of any bucket.
+        if buckets.values().any(|record| record.policy.is_some()) && !self.gate.is_active(Format::SEVENTH)? {
+            return Err(AccessError::NeedsFormat("a bucket's policy", Format::SEVENTH));
+        }
+        Ok(buckets)
     }
-    serde_json::Deserializer::from_str(records.get()).deserialize_map(ValidBuckets).map_err(|_| MALFORMED)
 }
 
 fn add_parsed(present: &mut Records<BucketRecord>, more: Records<BucketRecord>) -> Result<(), AccessError> {

@@ -14,6 +14,7 @@ use crate::{
     policy::Policy,
 };
 use oncekv_access::{Records, Registry};
+use oncekv_gate::Gate;
 use oncekv_service::Service;
 use oncekv_types::{LATEST_UNIX_MS, MAX_VALUE_BYTES, ReceiptOptions};
 use s3s::{S3Error, S3Result, s3_error};
@@ -93,13 +94,15 @@ fn not_empty() -> S3Error {
 pub struct Catalog {
     registry: Arc<Registry<BucketRecord>>,
     writer: Arc<dyn Service>,
+    gate: Arc<Gate>,
     /// Held while a backup's records are parsed, which can take ten times their text.
     parsing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Catalog {
-    pub fn start(service: Arc<dyn Service>) -> Self {
-        Self { registry: Registry::start(service.clone(), "s3-buckets"), writer: service, parsing: Arc::default() }
+    pub fn start(service: Arc<dyn Service>, gate: Arc<Gate>) -> Self {
+        let registry = Registry::start(service.clone(), "s3-buckets");
+        Self { registry, writer: service, gate, parsing: Arc::default() }
     }
 
     /// The same list, which makes its changes through `writer`.

@@ -36,8 +36,15 @@ const FIELDS_WITHIN: Duration = Duration::from_secs(10);
 /// In the field `key`, it stands for the file's name.
 const FILENAME: &str = "${filename}";
 /// These fields stand for the headers of the same names, beside those that describe the object.
-const HEADER_FIELDS: [&str; 5] =
-    ["content-md5", "x-amz-acl", "x-amz-server-side-encryption", "x-amz-storage-class", TAGGING];
+const HEADER_FIELDS: [&str; 7] = [
+    "content-md5",
+    "if-match",
+    "if-none-match",
+    "x-amz-acl",
+    "x-amz-server-side-encryption",
+    "x-amz-storage-class",
+    TAGGING,
+];
 const SIGNATURE_FIELDS: [&str; 5] =
     ["x-amz-algorithm", "x-amz-credential", "x-amz-date", "x-amz-security-token", "x-amz-signature"];
 
@@ -71,10 +78,11 @@ impl S3 {
         let caller: &Caller = head.extensions.get().expect("the gate names the caller");
         caller.answer_under(&grant);
         let name = fields.get_mut("key").ok_or_else(|| s3_error!(InvalidArgument, "a form needs the field `key`"))?;
-        if name.matches(FILENAME).count() * file.name().len() > MAX_KEY_BYTES {
+        let file_name = if name.contains(FILENAME) { file.name()? } else { "" };
+        if name.matches(FILENAME).count() * file_name.len() > MAX_KEY_BYTES {
             return Err(s3_error!(KeyTooLongError, "a key has at most {MAX_KEY_BYTES} bytes"));
         }
-        *name = name.replace(FILENAME, file.name());
+        *name = name.replace(FILENAME, file_name);
         let name = name.clone();
         if name.is_empty() {
             return Err(s3_error!(InvalidArgument, "an object's name can't be empty"));

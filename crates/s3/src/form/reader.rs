@@ -5,7 +5,7 @@
 use crate::{error, screen};
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use http::HeaderMap;
+use http::{HeaderMap, HeaderValue, header::CONTENT_DISPOSITION};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use multer::{Field, Multipart};
@@ -116,9 +116,16 @@ impl Reader {
         Err(not_one_file())
     }
 
-    /// Without the folders that some browsers send.
-    pub fn name(&self) -> &str {
-        self.file.file_name().and_then(|path| path.rsplit(['/', '\\']).next()).unwrap_or_default()
+    /// Without the folders that some browsers send. Empty if the file has none.
+    pub fn name(&self) -> S3Result<&str> {
+        // `multer` takes one that it can't read for none. Different files would then replace each other.
+        let disposition = self.file.headers().get(CONTENT_DISPOSITION).map_or(&[][..], HeaderValue::as_bytes);
+        match self.file.file_name() {
+            None if String::from_utf8_lossy(disposition).to_ascii_lowercase().contains("filename") => {
+                Err(s3_error!(InvalidArgument, "give the file's name as filename=\"...\", in UTF-8"))
+            }
+            path => Ok(path.and_then(|path| path.rsplit(['/', '\\']).next()).unwrap_or_default()),
+        }
     }
 
     /// The body fails before its end unless the file has one of these sizes and the form is whole. The slot then has the reason.

@@ -16,8 +16,16 @@ fn policy(seconds_left: i64, conditions: &str) -> String {
     format!(r#"{{"expiration":"{}","conditions":[{conditions}]}}"#, str::from_utf8(&time).unwrap())
 }
 
-/// The signature's fields come first.
 fn form(server: &Server, policy: &str, fields: &[(&str, &str)]) -> Request {
+    post(server, parts(policy, fields))
+}
+
+fn post(server: &Server, body: impl Into<Vec<u8>>) -> Request {
+    server.request("POST", "/docs").unsigned_header("content-type", "multipart/form-data; boundary=edge").body(body)
+}
+
+/// The signature's fields come first.
+fn parts(policy: &str, fields: &[(&str, &str)]) -> String {
     let policy = BASE64_STANDARD.encode(policy);
     let key = hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, b"oncekv");
     let signature = BASE64_STANDARD.encode(hmac::sign(&key, policy.as_bytes()));
@@ -25,8 +33,7 @@ fn form(server: &Server, policy: &str, fields: &[(&str, &str)]) -> Request {
     let part = |(name, text): &(&str, &str)| {
         format!("--edge\r\nContent-Disposition: form-data; name=\"{name}\"; filename=\"up/f.txt\"\r\n\r\n{text}\r\n")
     };
-    let body = String::from_iter(signed.iter().chain(fields).map(part)) + "--edge--\r\n";
-    server.request("POST", "/docs").unsigned_header("content-type", "multipart/form-data; boundary=edge").body(body)
+    String::from_iter(signed.iter().chain(fields).map(part)) + "--edge--\r\n"
 }
 
 async fn send(server: &Server, conditions: &str, fields: &[(&str, &str)]) -> Answer {
@@ -87,6 +94,31 @@ async fn a_form_takes_its_name_from_its_file_and_ignores_what_follows_that() {
     let fields = [("Key", "in/${filename}"), ("file", "\r\n--e"), ("key", "out/a")];
     assert_eq!(send(&server, USUAL, &fields).await.outcome(), "204");
     assert_eq!((&*server.get("/docs/in/f.txt").await.body, server.keys_in(Space::User)), ("\r\n--e", 1));
+}
+
+#[tokio::test]
+async fn a_file_s_name_that_is_not_utf_8_is_refused_where_it_would_be_used() {
+    let server = Server::open().await;
+    for (name, outcome, keys) in [("in/${filename}", "400 InvalidArgument", 0), ("in/a", "204", 1)] {
+        let body = parts(&policy(60, USUAL), &[("key", name), ("file", "text")]);
+        let (before, after) = body.rsplit_once("f.txt").unwrap();
+        let answer = post(&server, [before.as_bytes(), b"caf\xe9", after.as_bytes()].concat()).send_as_it_is().await;
+        assert_eq!((&*answer.outcome(), server.keys_in(Space::User)), (outcome, keys));
+    }
+}
+
+#[tokio::test]
+async fn a_form_s_put_takes_conditions() {
+    let server = Server::open().await;
+    for (name, value, text, outcome) in [
+        ("If-None-Match", "*", "first", "204"),
+        ("If-None-Match", "*", "other", "412 PreconditionFailed"),
+        ("If-Match", "0123", "other", "412 PreconditionFailed"),
+    ] {
+        let conditions = format!(r#"{USUAL},{{"{name}":"{value}"}}"#);
+        let answer = send(&server, &conditions, &[("key", "in/a"), (name, value), ("file", text)]).await;
+        assert_eq!((&*answer.outcome(), &*server.get("/docs/in/a").await.body), (outcome, "first"));
+    }
 }
 
 /// Neither sends all that it announces, so each would hang if the server waited for it.

@@ -2,7 +2,8 @@
 
 use crate::client::Server;
 use oncekv_access::{Credentials, KeySpec, Role};
-use oncekv_types::Space;
+use oncekv_types::{Format, Space};
+use serde_json::json;
 
 #[tokio::test]
 async fn a_presigned_url_allows_only_what_was_signed() {
@@ -155,7 +156,23 @@ async fn only_an_owner_sets_or_restores_a_policy_and_a_copy_of_a_part_of_its_buc
 }
 
 #[tokio::test]
-async fn a_token_signs_chunks_and_only_within_its_prefix() {
+async fn no_backup_or_mirror_brings_a_policy_before_format_7() {
+    let server = Server::start(Some(Credentials::generate()), None).await;
+    let (_, admin) = server.access.look_up(&server.admin.as_ref().unwrap().id).await.unwrap();
+    let statement = r#"{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::new/*"}"#;
+    let record = json!({ "created_unix_ms": 1, "policy": format!(r#"{{"Statement":{statement}}}"#) });
+    let (records, buckets) = (serde_json::value::to_raw_value(&json!({ "new": record })).unwrap(), server.s3.buckets());
+    for (format, is_taken) in [(Format::SIXTH, false), (Format::SEVENTH, true)] {
+        server.outlook.send_modify(|outlook| outlook.format = format);
+        let checked = buckets.check(&admin, &records).await;
+        let swapped = buckets.swap(&admin, server.store.clone(), "new", None, Some(record.clone())).await;
+        assert_eq!([checked.is_ok(), swapped.is_ok()], [is_taken; 2]);
+        assert_eq!(buckets.export().await.unwrap().get().contains("GetObject"), is_taken);
+    }
+}
+
+#[tokio::test]
+async fn a_token_signs_chunks_only_within_its_prefix_and_sees_no_rules() {
     let server = Server::start(Some(Credentials::generate()), None).await;
     let (_, admin) = server.access.look_up(&server.admin.as_ref().unwrap().id).await.unwrap();
     let (prefixes, actions) = (vec!["docs/ann/".into()], [oncekv_access::Action::Write].into());
@@ -167,4 +184,10 @@ async fn a_token_signs_chunks_and_only_within_its_prefix() {
         assert_eq!(put.signed_chunks(&["te", "xt"]).send_as_it_is().await.outcome(), outcome);
     }
     assert_eq!(server.get("/docs/ann/a").await.body, "text");
+    // A lifecycle names other users' prefixes.
+    for target in ["/docs?lifecycle=", "/docs?cors=", "/docs?policy="] {
+        let get = server.request("GET", target).signed_by(&signer);
+        let answer = get.header("x-amz-security-token", &issued.session_token).send().await;
+        assert_eq!(answer.outcome(), "403 AccessDenied", "{target}");
+    }
 }

@@ -83,6 +83,25 @@ fn a_token_stays_within_its_prefixes_and_actions() {
 }
 
 #[test]
+fn a_token_gives_a_value_no_etag_checksum_or_date() {
+    let node = Guarded::start();
+    let key = node.key("read-write", "u/");
+    let token = node.token(&key, &["u/ada/"], &["read", "write"]);
+    let restoring = |attributes| [("Oncekv-Restore", "true"), ("Oncekv-Attributes", attributes)];
+    for (headers, status) in [
+        (&restoring("s3-etag=0123")[..], 403),
+        (&restoring("x-amz-checksum-crc32=AAAAAA%3D%3D"), 403),
+        (&restoring("oncekv-put-unix-ms=1"), 403),
+        (&[("Oncekv-Modified", "2001-01-01T00:00:00.000Z")], 403),
+        // As `oncekv put` sends a large file.
+        (&restoring("title=plan"), 200),
+    ] {
+        let statuses = [&token, &key].map(|it| node.send(it, "PUT /v1/kv/u/ada/a", headers, "text").status);
+        assert_eq!(statuses, [status, 200], "{headers:?}");
+    }
+}
+
+#[test]
 fn a_token_exceeds_no_key_and_ends_with_its_key_or_its_time() {
     let node = Guarded::start();
     let (key, long) = (node.key("read-only", "u/"), |name| format!("u/{name}{}", "x".repeat(1000)));
