@@ -63,9 +63,11 @@ lengthens its file twice, by a block before it and a block with it, and the acco
 
 | The file is | Its blobs | Its dead blocks |
 |---|---|---|
-| Short or missing | Are repaired | Go with it |
+| Missing | Are repaired | |
 | As long as its account | Are trusted | May be refilled |
-| Longer | Are read and checked, and count as lacking until then | Are never refilled: a write may yet land there, or the current flash may point there |
+| Shorter or longer | Are read and checked, and count as lacking until then | Are never refilled: a write may yet land there, or the current flash may point there |
+
+At first all blobs of a short file were repaired. But a copy from before one purge has only short files, and their repair needed the drive's room a second time.
 
 A purge does the same, so the label lost its count. The price is one more sync for each step, and after a crash a few files to read.
 
@@ -83,7 +85,7 @@ A drive that is taken off the list is only read. A copy of the data folder remem
 ## What is left
 
 - If damage takes the index's last checkpoint, the folder's number goes with it, and its drives look foreign. Checking one blob against a drive would prove it the node's.
-- A file that is short keeps its room until all its blobs are repaired. So a very old copy of a node's only drive may leave no room for the repair.
+- A file keeps its room until all its damaged blobs are repaired, and repair goes in key order. So a very old copy of a node's only drive may leave no room for the repair.
 - A purge remembers clean files only until the next mount.
 - Nothing leaves the flash during a salvage.
 - A drive that keeps going away for less than `repair.after` is never lost, since each return starts that time anew.

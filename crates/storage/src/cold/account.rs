@@ -338,15 +338,16 @@ impl Account {
             self.purge = Some(Purge::default());
         }
         self.doubted.clear();
-        let (files, mut gone) = (cx.space.cold.on_mut(number), 0);
+        let (files, mut gone, mut longer) = (cx.space.cold.on_mut(number), 0, 0);
         for (id, file) in Vec::from_iter(files.iter().map(|(id, file)| (id, *file))) {
             let len_bytes = lengths.remove(&FileId::Segment(id)).unwrap_or(0).min(1 << 31) as u32;
             let whole_bytes = len_bytes / BLOCK * BLOCK;
             let state = match whole_bytes.cmp(&file.size) {
-                Ordering::Less => State::Gone,
                 Ordering::Equal => State::Retired,
-                Ordering::Greater => State::Doubted,
+                Ordering::Less if whole_bytes == 0 => State::Gone,
+                Ordering::Less | Ordering::Greater => State::Doubted,
             };
+            longer += u32::from(whole_bytes > file.size);
             if state == State::Doubted {
                 self.doubted.insert(id, whole_bytes);
                 files.seal(id);
@@ -361,10 +362,10 @@ impl Account {
         lengths.values_mut().for_each(|bytes| *bytes = bytes.next_multiple_of(BLOCK_BYTES));
         (self.unknown_bytes, self.unknown) = (lengths.values().sum(), lengths);
         self.drops_unknown = false;
-        self.known.is_ahead |= is_new_mount && self.doubted.len() > FILES_AHEAD as usize;
+        self.known.is_ahead |= is_new_mount && longer > FILES_AHEAD;
         if is_new_mount {
             let (path, unknown) = (&self.known.path, self.unknown.len());
-            tracing::info!(path, unknown, "a drive is up");
+            tracing::info!(path, unknown, to_check = self.doubted.len(), "a drive is up");
             if gone > 0 {
                 tracing::error!(path, files = gone, "a drive lacks files, whose values will be repaired from peers");
             }

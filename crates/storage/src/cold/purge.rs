@@ -11,7 +11,7 @@ use super::{
 use crate::{
     disk::{DriveJob, FileId, SegmentId},
     model::{BLOCK, Extent},
-    space::{ColdFiles, Holes, Segments, State, next_to_punch},
+    space::{ColdFiles, Holes, Segment, Segments, State, next_to_punch},
 };
 use oncekv_types::DriveState;
 
@@ -86,7 +86,9 @@ impl Account {
         if purge.left.is_none() {
             // Only a file that is still being filled is written to meanwhile, and nothing in it was dead in time.
             let is_open = |id| self.open.contains(&Some(id)) || self.write.iter().any(|write| write.file == id);
-            let suspects = files.iter().filter(|&(id, it)| !it.is_clean && it.backed > it.live && !is_open(id));
+            // One that was found short may count blobs as live that lie past its end.
+            let may_have_dead = |file: &Segment| !file.is_clean && (file.backed > file.live || file.is_sealed);
+            let suspects = files.iter().filter(|&(id, file)| may_have_dead(file) && !is_open(id));
             purge.left = Some(suspects.map(|(id, _)| id).collect());
         }
         loop {

@@ -5,8 +5,8 @@
 //!
 //! | The file is | Because | So |
 //! |---|---|---|
-//! | Shorter than its account | The drive is an old copy | Its blobs are repaired |
-//! | Longer | A write has failed or was cut off, and may yet land. Or the flash is an old copy | Its blobs are checked, and it is never refilled |
+//! | Shorter than its account | The drive is an old copy | Its blobs are checked, and it is never refilled |
+//! | Longer | A write has failed or was cut off, and may yet land. Or the flash is an old copy | The same |
 //!
 //! An append that was cut off may land late too, and leaves no trace until then. So nothing is written after a file's last blob.
 

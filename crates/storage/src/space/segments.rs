@@ -26,9 +26,9 @@ pub enum State {
     Retired,
     /// Any block of it may hold a blob that the index has lost, so none is written or given back.
     Kept,
-    /// A drive has come back without it, or with less of it. It is removed once it is empty.
+    /// A drive has come back without it. It is removed once it is empty.
     Gone,
-    /// A drive has more of it than its account, so any of its blobs may have been written over. That lasts until all are read.
+    /// A drive has more or less of it than its account, so any of its blobs may be wrong. That lasts until all are read.
     Doubted,
 }
 

@@ -266,6 +266,18 @@ fn an_old_copy_of_a_drive_shows_though_its_files_have_only_been_refilled_since()
 }
 
 #[test]
+fn a_copy_of_a_drive_from_before_a_purge_has_no_value_written_anew() {
+    let mut node = Node::loaded();
+    let (old, deleted) = (node.bays(|bays| bays.at("/b").clone()), node.values(0..400));
+    node.delete((0..400).step_by(5));
+    assert_eq!(node.purge(), Erasing::Finished);
+    node.bays(|bays| bays.mount("/b", old));
+    assert_eq!(node.repair(), 0);
+    let deleted = Vec::from_iter(deleted.into_iter().step_by(5));
+    assert_eq!((node.purge(), node.count_on_drives(&deleted)), (Erasing::Finished, 0));
+}
+
+#[test]
 fn a_very_old_copy_of_a_full_drive_is_repaired() {
     let mut node = Node::aged(true);
     let old = node.bays(|bays| bays.at("/b").clone());
@@ -399,14 +411,14 @@ fn drives_may_exchange_their_paths() {
 }
 
 #[test]
-fn an_old_copy_of_a_drive_shows_before_any_read() {
+fn an_old_copy_of_a_drive_shows_before_any_get() {
     let mut node = Node::loaded();
     let old = node.bays(|bays| bays.at("/b").clone());
     node.put(400..600);
     node.bays(|bays| bays.mount("/b", old));
     node.wait(1);
-    assert!(node.rig.store.is_missing_any() && node.rig.store.metrics().damaged_values_total == 0);
-    assert!(node.repair() > 20);
+    let listed = node.rig.store.metrics().missing_values as usize;
+    assert!(listed > 20 && (node.unreadable(), node.repair()) == (listed, listed));
 }
 
 #[test]
