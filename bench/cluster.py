@@ -31,9 +31,10 @@ def memory_limit(gib: float) -> Iterator[Path]:
 
 
 class Cluster(ExitStack):
-    def __init__(self, options: Namespace) -> None:
+    def __init__(self, options: Namespace, is_secure: bool = False) -> None:
         super().__init__()
         self.options = options
+        self.is_secure = is_secure
         self.endpoint = ""
         self.pids: list[int] = []
         self.disks: list[Disk] = []
@@ -65,6 +66,7 @@ class Cluster(ExitStack):
 
     def run_dev(self, nodes: int, setting: tuple[str, ...], drives: int = 0) -> subprocess.Popen[str]:
         settings = [f"--set={it}" for it in (*setting, *self.options.set)] + [f"--drives={drives}"] * (drives > 0)
+        settings += ["--secure"] * self.is_secure
         dev = self.spawn("dev", f"--nodes={nodes}", f"--dir={self.dir}", f"--port={self.options.port}", *settings)
         if not dev.stdout or not dev.stdout.readline().startswith("ready"):
             raise RuntimeError("the cluster did not start")
@@ -77,7 +79,8 @@ class Cluster(ExitStack):
     def launch(self, nodes: int, setting: tuple[str, ...], drives: int = 0) -> None:
         limits = [self.enter_context(memory_limit(gib)) for gib in [self.options.memory_gib] * nodes if gib]
         self.run_dev(nodes, setting, drives)
-        self.endpoint = ",".join(f"http://127.0.0.1:{self.options.port + n}" for n in range(nodes))
+        scheme = "https" if self.is_secure else "http"
+        self.endpoint = ",".join(f"{scheme}://127.0.0.1:{self.options.port + n}" for n in range(nodes))
         self.pids = [int((self.dir / f"n{n + 1}.pid").read_text()) for n in range(nodes)]
         for limit, pid in zip(limits, self.pids, strict=False):
             (limit / "cgroup.procs").write_text(str(pid))

@@ -75,12 +75,16 @@ def cluster(
             if not dev.stdout or not dev.stdout.readline().startswith(b"ready"):
                 raise RuntimeError("the cluster did not start")
             if secrets:
-                create = [options.binary, "key", "create", "bench", "--role=read-write", "--json"]
-                created = subprocess.check_output([*create, *reach(options, secrets, "admin")])
-                (secrets / "bench.key").write_text(json.loads(created)["token"])
+                create_key(options, secrets)
             yield [int(path.read_text()) for path in folder.glob("n*.pid")]
         finally:
             dev.terminate()
+
+
+def create_key(options: argparse.Namespace, secrets: Path) -> None:
+    create = [options.binary, "key", "create", "bench", "--role=read-write", "--json"]
+    created = subprocess.check_output([*create, *reach(options, secrets, "admin")])
+    (secrets / "bench.key").write_text(json.loads(created)["token"])
 
 
 def reach(options: argparse.Namespace, secrets: Path | None, key: str) -> list[str]:
@@ -93,15 +97,25 @@ def reach(options: argparse.Namespace, secrets: Path | None, key: str) -> list[s
     ]
 
 
+def bench_words(options: argparse.Namespace, arguments: str, secrets: Path | None) -> list[str]:
+    endpoint, scheme = reach(options, secrets, "bench"), "https" if secrets else "http"
+    s3_urls = ",".join(f"{scheme}://127.0.0.1:{options.port + S3_PORT_OFFSET + node}" for node in range(3))
+    return [
+        "bench",
+        "--keep",
+        "--json",
+        "--steady=9TB",
+        *endpoint,
+        *arguments.replace("--s3", f"--s3={s3_urls}").split(),
+    ]
+
+
 def drive(
     options: argparse.Namespace, arguments: str, mark: Callable[[int, bool], None], secrets: Path | None = None
 ) -> Any:
     """Calls `mark` with the client's id as the steady phase begins and ends. Gives its figures."""
-    endpoint, scheme = reach(options, secrets, "bench"), "https" if secrets else "http"
-    s3_urls = ",".join(f"{scheme}://127.0.0.1:{options.port + S3_PORT_OFFSET + node}" for node in range(3))
-    arguments = arguments.replace("--s3", f"--s3={s3_urls}")
-    words = [options.client or options.binary, "bench", "--keep", "--json", "--steady=9TB", *endpoint]
-    with subprocess.Popen([*words, *arguments.split()], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as client:
+    words = [options.client or options.binary, *bench_words(options, arguments, secrets)]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as client:
         for figures in map(json.loads, client.stdout or []):
             if "second" not in figures:
                 mark(client.pid, figures["phase"] == "steady")
