@@ -8,6 +8,7 @@
 
 **Fix.** `rule_since` now names the rule whenever the dates would mislead, either way. A change of tags keeps a date that lies ahead. Where the rule has no serial, a restored value that it has spared gets a date just before the rule's.
 
-**Left.** Under such a rule, a key that is restored with all its rows keeps its date, and expires when that has come, as in 0.6.0.
+That was at first done only for a put, and only while its date lay ahead. So a key that was restored with all its rows, or after its date had come, still expired.
+Both now get the earlier date. A row's is marked as shared, since the key's other versions may have it too. A bucket's lifecycle then counts from it, which is nearer to the true time of the write.
 
-**Test.** `a_rule_spares_an_earlier_value_that_is_dated_ahead_also_once_it_is_tagged_or_restored`.
+**Tests.** `a_rule_spares_an_earlier_value_that_is_dated_ahead_also_once_it_is_tagged_or_restored`, and the two `a_rule_that_is_restored_among_others_spares_a_value_whose_later_date_has_come`.

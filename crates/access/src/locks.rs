@@ -38,11 +38,11 @@ impl Access {
         Ok((copied(exported(own), prefix, serial_floor), source))
     }
 
-    /// The copies that share keys with the prefix, and a number that rises whenever any copy ends. That is as of now, or as this node
-    /// last heard if the system range is down. No copy begins or ends meanwhile, and it is just when backups are wanted.
+    /// The copies that share keys with the prefix, and a number that rises whenever any copy ends. That is as of now, or as the nodes
+    /// in reach last heard if the system range is not. Backups are wanted just when it is down, and no copy begins or ends then.
+    /// If only this node is cut off from it, the prefix's leaders have had to learn of a new copy before they took its rows.
     pub async fn copies_overlapping(&self, prefix: &str) -> (Vec<String>, u64) {
-        let _or_it_is_down = self.rules.refresh().await;
-        let Some(table) = self.rules.cached_table() else { return Default::default() };
+        let Some(table) = self.rules.newest_in_reach().await else { return Default::default() };
         let overlaps = |other: &String| other.starts_with(prefix) || prefix.starts_with(other);
         (copies(&table.records).into_keys().filter(overlaps).collect(), serial_offset(&table.records))
     }

@@ -112,7 +112,8 @@ impl Maker {
         // A value names the rule if their dates would mislead.
         let rule_since = saved.lineage.rule_since_unix_ms.and_then(NonZeroU64::new);
         let given = GivenDate { rule_since, ..GivenDate::new(modified_unix_ms) };
-        let by_date = || self.rules.serial_for(&key, FirstWritten::of(&attributes, given));
+        let first = FirstWritten::of(&attributes, given);
+        let by_date = || self.rules.serial_for(&key, first);
         let rules = saved.lineage.serial.and_then(NonZeroU64::new).filter(|_| self.has_serials).or_else(by_date);
         let rules = rules.filter(|_| !saved.lineage.is_marker);
         let replaced_unix_ms = order.map(|_| match job.options.standby {
@@ -121,7 +122,11 @@ impl Maker {
             }
             false => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         });
-        let shares_date = saved.is_modified_shared;
+        let expire = self.rules.rule(&key).and_then(|rule| rule.expire);
+        let spared_unix_ms = expire.zip(first).and_then(|(expire, first)| expire.last_spared_unix_ms(first));
+        // The key's other versions may get that date too.
+        let shares_date = saved.is_modified_shared || spared_unix_ms.is_some();
+        let modified_unix_ms = spared_unix_ms.unwrap_or(modified_unix_ms);
         let row = Row {
             version,
             first_version,

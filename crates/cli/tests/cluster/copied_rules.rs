@@ -199,13 +199,12 @@ fn a_rule_that_is_dated_ahead_expires_the_same_objects_once_their_tags_have_chan
 }
 
 /// As release 0.6.0 restored a file that was dated ahead.
-fn store_dated_ahead(site: &Cluster, names: &[&str]) {
+fn store_dated(site: &Cluster, names: &[&str], modified_unix_ms: u64) {
     let (value, whole) = (oncekv_types::Value::new("keep".into()), Span::prefix(Key::new(Space::User, "")));
     let mut rows = Records::of(&Change::Stage);
     for (serial, name) in (1..).zip(names) {
         let (version, content) = (Version { boot: BootId(7), serial }, Some(Content::whole(value.clone())));
-        let (first_version, modified_unix_ms) = (version, 32_000_000_000_000);
-        let row = Some(Row { version, first_version, size_bytes: 4, modified_unix_ms, ..Row::default() });
+        let row = Some(Row { version, first_version: version, size_bytes: 4, modified_unix_ms, ..Row::default() });
         let stage = Stage { ticket: Stamp(u64::MAX), round: 1, order: None, row, content, guard: None };
         rows.push(&(Key::user(name).unwrap(), &stage), stage.content.as_ref());
     }
@@ -215,15 +214,47 @@ fn store_dated_ahead(site: &Cluster, names: &[&str]) {
     }
 }
 
+fn set_a_rule_with_an_early_date(site: &Cluster) {
+    rule(site, "set tmp/ --expire 1h");
+    let mut settings = crate::locks::settings_of(site.node(1), "");
+    settings["rules"]["tmp/"]["rule"]["expire"]["since_unix_ms"] = 1_000_000_000_000u64.into();
+    crate::locks::replace_settings(site.node(1), &settings);
+}
+
+/// The value's date lay ahead when the rule was set, and has come since. The target's own rule takes the other's serial away.
+fn restore_a_spared_value_among_other_rules(overwritten: Option<&str>) {
+    let [source, target] = sites();
+    store_dated(&source, &["tmp/spared"], 1_100_000_000_000);
+    set_a_rule_with_an_early_date(&source);
+    rule(&target, "set own/ --expire 1h");
+    let restore = format!("restore {} --overwrite", back_up(&source, "1.tar"));
+    target.run(&restore).text();
+    if let Some(value) = overwritten {
+        put(&target, "tmp/spared", value);
+        target.run(&restore).text();
+    }
+    for site in [source, target] {
+        assert_eq!(site.run("get tmp/spared").text(), "keep");
+        assert_the_rule_spares_only(&site, "tmp/spared\n");
+    }
+}
+
+#[test]
+fn a_rule_that_is_restored_among_others_spares_a_value_whose_later_date_has_come() {
+    restore_a_spared_value_among_other_rules(None);
+}
+
+#[test]
+fn a_rule_that_is_restored_among_others_spares_a_value_whose_later_date_has_come_and_that_overwrites_another() {
+    restore_a_spared_value_among_other_rules(Some("a mistake"));
+}
+
 #[test]
 fn a_rule_spares_an_earlier_value_that_is_dated_ahead_also_once_it_is_tagged_or_restored() {
     let [site, empty, with_rules] = sites();
     assert_eq!(site.node(1).s3(Node::OPEN, "PUT", "/tmp", &[], b"").status, 200);
-    store_dated_ahead(&site, &["tmp/restored", "tmp/tagged"]);
-    rule(&site, "set tmp/ --expire 1h");
-    let mut settings = crate::locks::settings_of(site.node(1), "");
-    settings["rules"]["tmp/"]["rule"]["expire"]["since_unix_ms"] = 1_000_000_000_000u64.into();
-    crate::locks::replace_settings(site.node(1), &settings);
+    store_dated(&site, &["tmp/restored", "tmp/tagged"], 32_000_000_000_000);
+    set_a_rule_with_an_early_date(&site);
     let archive = back_up(&site, "1.tar");
     tag(&site, "tmp", "tagged");
     let tagged = || site.node(1).get("/v1/scan?prefix=tmp/tagged&modified_given=true").lines().remove(0);

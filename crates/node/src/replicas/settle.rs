@@ -106,7 +106,8 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
     replicas.touch(range);
 }
 
-/// A client can give no date that lies ahead. A mirror, a purge and a change of tags keep the one that a value has.
+/// A client can give no date that lies ahead, or that brings a spared value under its rule.
+/// A mirror, a purge and a change of tags keep the one that a value has.
 fn fix_date(env: &Env, command: &mut WriteCommand, first: Option<FirstWritten>, now_unix_ms: u64) {
     let (key, id) = (&command.key, command.keep.as_ref().and_then(|keep| keep.first_version()));
     let is_client_s = key.is_in(Space::User) && command.mirror.is_none();
@@ -118,10 +119,11 @@ fn fix_date(env: &Env, command: &mut WriteCommand, first: Option<FirstWritten>, 
         let has_it = |old: Record| Some(old.item.first_version()) == id && old.item.modified_unix_ms == given.unix_ms;
         let date = GivenDate { rule_since: None, ..given };
         put.date = Some(date);
-        if given.unix_ms > now_unix_ms && !env.store.view().item(key).is_ok_and(|old| old.is_some_and(has_it)) {
-            let expire = env.rules.latest().rule(key).and_then(|rule| rule.expire);
-            let spared_unix_ms = expire.zip(first).and_then(|(expire, first)| expire.last_spared_unix_ms(first));
-            put.date = Some(date.at_most(now_unix_ms.min(spared_unix_ms.unwrap_or(u64::MAX)), &mut put.attributes));
+        let expire = env.rules.latest().rule(key).and_then(|rule| rule.expire);
+        let spared_unix_ms = expire.zip(first).and_then(|(expire, first)| expire.last_spared_unix_ms(first));
+        let latest_unix_ms = now_unix_ms.min(spared_unix_ms.unwrap_or(u64::MAX));
+        if given.unix_ms > latest_unix_ms && !env.store.view().item(key).is_ok_and(|old| old.is_some_and(has_it)) {
+            put.date = Some(date.at_most(latest_unix_ms, &mut put.attributes));
         }
     }
 }

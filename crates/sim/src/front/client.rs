@@ -343,14 +343,24 @@ impl Cluster {
 
     /// For stories: one request to a node's HTTP port, as the admin unless there is a token. Gives the status and the body.
     pub fn http(&mut self, node: usize, token: Option<&str>, head: Builder, body: &'static str) -> (u16, String) {
-        let exchange = Exchange::http_with(token.unwrap_or(ADMIN_TOKEN), head, body.into());
+        let answer = self.await_exchange(node, Exchange::http_with(token.unwrap_or(ADMIN_TOKEN), head, body.into()));
+        (answer.status, answer.text().into())
+    }
+
+    /// For an answer that is no text. `None` unless it is a success.
+    pub fn http_bytes(&mut self, node: usize, head: Builder) -> Option<Bytes> {
+        let answer = self.await_exchange(node, Exchange::http(head, Bytes::new()));
+        answer.body.filter(|_| answer.status == 200)
+    }
+
+    fn await_exchange(&mut self, node: usize, exchange: Exchange) -> Answer {
         let (id, (teller, mut told), mut answer) = (self.client().serial(), oneshot::channel(), None);
         self.begin_exchange(node, id, exchange, teller);
         self.run_until(2 * TIMEOUT, |_| {
             answer = answer.take().or_else(|| told.try_recv().expect("every exchange ends"));
             answer.is_some()
         });
-        answer.map(|answer| (answer.status, answer.text().into())).expect("it has timed out at the latest")
+        answer.expect("it has timed out at the latest")
     }
 
     fn begin_exchange(&mut self, node: usize, id: u64, exchange: Exchange, client: oneshot::Sender<Answer>) {

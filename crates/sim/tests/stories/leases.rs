@@ -205,6 +205,33 @@ fn a_backup_learns_that_no_copy_is_installing_while_the_system_range_is_down() {
 }
 
 #[test]
+fn a_backup_learns_of_a_new_copy_through_a_node_that_alone_is_cut_off_from_the_system_range() {
+    tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
+        (0..40).for_each(|number| _ = cluster.put(0, &Load::key(number), 30_000).unwrap());
+        cluster.start_servers();
+        cluster.sleep(secs(20));
+        let system = cluster.routes(0).into_iter().find(|route| route.range.id == RangeId::SYSTEM).unwrap().range;
+        let is_outside = |node: &usize| system.nodes().all(|member| cluster.number(member) != *node);
+        let (outside, members): (Vec<_>, Vec<_>) = cluster.nodes().partition(is_outside);
+        let reader = outside[0];
+        for &member in &members {
+            cluster.set_cut(reader, member, Some(Cut::Drop));
+            cluster.set_cut(member, reader, Some(Cut::Drop));
+        }
+        cluster.sleep(secs(10));
+        let seals =
+            |cluster: &mut Cluster| cluster.http_bytes(reader, Request::get("/v1/copy/seals?prefix=a")).unwrap();
+        assert_eq!(cluster.http(reader, None, Request::get("/v1/rules"), "").0, 503);
+        let before = seals(cluster);
+        assert_eq!(seals(cluster), before);
+        let lock = cluster.http(members[0], None, Request::put("/v1/copy?prefix=a"), r#"{"source": "backups"}"#);
+        assert_eq!(lock.0, 204);
+        assert_ne!(seals(cluster), before, "a cut amid the copy's install would count");
+        cluster.stop_servers();
+    });
+}
+
+#[test]
 fn a_node_that_returns_from_a_long_cut_vouches_while_the_system_range_is_down() {
     tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
         (0..40).for_each(|number| _ = cluster.put(0, &Load::key(number), 30_000).unwrap());
