@@ -107,7 +107,10 @@ impl Mover {
             if may_empty {
                 self.search_drives(drives, cx);
             }
-            if !self.write(Origin::Drives, drives, cx) && !self.write(Origin::Flash, drives, cx) {
+            // A refill takes no free space, so it need not wait for the copies that make some.
+            let refills = drives.accounts.iter().any(|drive| drive.refill.is_some());
+            let origins = if refills { [Origin::Flash, Origin::Drives] } else { [Origin::Drives, Origin::Flash] };
+            if !origins.into_iter().any(|origin| self.write(origin, drives, cx)) {
                 break;
             }
         }

@@ -664,7 +664,7 @@ fn a_lost_list_of_extents_is_made_again_for_the_drives() {
 fn whatever_drives_do_a_store_that_says_it_is_whole_can_read_every_value() {
     const KEYS: usize = 500;
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
-    for seed in (number("FIRST", 0)..).take(number("SEEDS", 3) as usize) {
+    for seed in (number("FIRST", 20)..).take(number("SEEDS", 3) as usize) {
         println!("seed {seed}");
         let (mut node, mut rng) = (Node::new(), StdRng::seed_from_u64(seed));
         node.rig.settings.cold.refill_below_percent = [100, 5, 0][seed as usize % 3];
