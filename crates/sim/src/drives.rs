@@ -203,7 +203,7 @@ impl Cluster {
         let (is_foreign, is_duplicate) = (has(DriveProblem::Foreign), has(DriveProblem::Duplicate));
         let machine = &self.machines[node];
         // Otherwise the node has yet to see what is there now.
-        let is_current = machine.bays()[bay].mount.is_ok() && machine.media().drives[bay].taken_by.is_some();
+        let is_current = machine.bays()[bay].mount.is_ok() && machine.media().drives[bay].is_taken();
         if (is_foreign || is_duplicate) && is_current && self.dice.chance(30) {
             let media = machine.media();
             let is_provoked = if is_foreign { !media.knows_its_files() } else { media.has_lost_a_drive };

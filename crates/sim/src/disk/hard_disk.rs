@@ -21,6 +21,11 @@ impl HardDisk {
         Self { label: Label::blank(id), files: BTreeMap::new(), taken_by: None }
     }
 
+    /// A label that lands late may reach a copy that was made before any node took it.
+    pub(crate) fn is_taken(&self) -> bool {
+        self.taken_by.is_some() || self.label.owner.is_some()
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.files.values().map(|file| (file.blocks.len() * BLOCK) as u64).sum()
     }
