@@ -8,6 +8,7 @@
 - [Four of 100,000 seeds failed](last-failing-seeds.md)
 - [A test of the mirror waited for ever](mirror-test-hangs.md)
 - [Simulated hosts never looked for a peer that had moved](simulated-hosts-missed-a-moved-peer.md)
+- [A simulated `recover` at the second site waited for hours](simulated-recovery-waits-for-front-ends.md)
 - [The soak told only the first of its wrong answers, and excused too much](soak-hides-wrong-answers.md)
 
 ## Mirrors
@@ -32,7 +33,7 @@
 - [A mirror's target kept the versions that its source had destroyed](mirror-keeps-destroyed-versions.md)
 - [A healthy mirror had 20 of 100 kept versions](mirror-lacks-kept-versions.md)
 - [A mirror's lag promised writes that the target lacked](mirror-lag-too-small.md)
-- [After `recover` at a mirror's target, a large value stays broken (open)](mirror-leaves-a-large-value-broken.md)
+- [After `recover` at a mirror's target or a standby, a large value stayed broken](mirror-leaves-a-large-value-broken.md)
 - [A mirror marked one date in a thousand as shared](mirror-marks-a-date-as-shared.md)
 - [A mirror destroyed versions that the target's own rule kept](mirror-misses-the-targets-own-rule.md)
 - [A standby kept a copy with no id once a mirror had replaced it](mirror-names-a-restored-copy.md)
@@ -89,7 +90,7 @@
 - [A slow backup failed ten times for lack of space, and blamed something else](backup-hides-lack-of-space.md)
 - [A backup failed at a broken large value, and didn't name it](backup-names-no-broken-value.md)
 - [After a restore, each backup of changes listed all keys](backup-of-a-restored-cluster-lists-all-keys.md)
-- [A backup of a standby may have half of a restore (open)](backup-of-a-standby-may-be-torn.md)
+- [A backup of a standby could have half of a restore](backup-of-a-standby-may-be-torn.md)
 - [A backup in parts took a deleted backup's parts for its own](backup-takes-stale-parts.md)
 - [A backup to a pipe fails beside a purge](backup-to-a-pipe-beside-purge.md)
 - [Backups and restores never finished on slow links](backups-on-slow-links.md)
@@ -104,6 +105,7 @@
 - [Expiry cut a restored history short](expiry-during-restore.md)
 - [A chain that was interrupted and run again left a value in its history twice](interrupted-chain-doubles-a-value.md)
 - [A standby asked for the whole chain after an interrupted restore](interrupted-restore-asks-for-the-whole-chain.md)
+- [Ctrl-C of a restore could print a panic of Tokio's](interrupted-restore-panics.md)
 - [After an interrupted restore of a chain, its last backup alone passed on a standby that lacked values](interrupted-rewrite-passes-for-whole.md)
 - [Two machines that shared a backup undid each other's part for ever](joined-backups-undid-each-other.md)
 - [`restore --keep-existing` undid an earlier restore](keep-existing-undoes-a-restore.md)
@@ -115,6 +117,7 @@
 - [`--partial` accepted a value that the backup had deleted](partial-accepts-a-deleted-value.md)
 - [After `--partial`, the whole chain no longer gave a standby its versions](partial-bars-the-whole-chain.md)
 - [A backup in parts had a bucket's objects, and not the bucket](parts-backup-loses-its-buckets.md)
+- [A backup of a prefix needed the system range](prefix-backup-needs-the-system-range.md)
 - [Running a restore again left extra markers, or failed, for values that had expired](repeated-restore-of-expired-values.md)
 - [A backup that began again kept its first attempt's buckets and access keys](restarted-backup-keeps-old-keys.md)
 - [After a killed restore, an unrelated one replaced the prefix's values](restore-after-a-killed-one-replaces-values.md)
@@ -172,6 +175,7 @@
 - [During an upgrade, a late first attempt undid a later put](late-first-attempt-across-upgrade.md)
 - [A merge ended a point from just after an upgrade from format 4](merge-ends-a-point-after-format-4.md)
 - [A value that was replaced during the upgrade kept its pieces for ten minutes](pieces-stay-after-an-upgrade.md)
+- [A backup or a mirror could bring a bucket's policy before format 7](policy-copied-before-format-7.md)
 - [Raising folders can keep a real node out](raise-splits-lineages.md)
 - [An edit that got 413 applied when it was repeated after `finish-upgrade`](refused-edit-applies-after-upgrade.md)
 - [During an upgrade, pyarrow's delete applied twice behind a proxy](resend-through-proxy-during-upgrade.md)
@@ -204,6 +208,7 @@
 - [A purge turned 1 MB of versions into 244, and filled the cluster](purge-makes-every-version-whole.md)
 - [A purge passed over a table that could not be removed](purge-misses-unremoved-table.md)
 - [A purge could say OK after its time limit, if its machine had been suspended](purge-outlasts-a-suspension.md)
+- [A purge succeeded beside listed drives that still had the deleted values](purge-passes-over-listed-drive.md)
 - [A purge's advice left versions](purge-s-advice-leaves-versions.md)
 - [`purge` said OK while range bounds had deleted keys' names](purge-said-ok-beside-bounds.md)
 - [A purge stored each version whole, once their base had been destroyed](purge-stores-each-version-whole.md)
@@ -225,6 +230,7 @@
 - [The preview of `recover` miscounted a restarted survivor's keys](preview-counts-too-few.md)
 - [`recover` refused its own code at an emptied node](previews-never-agree.md)
 - [`recover` applied a put that had been refused, and didn't say so](recover-applies-a-refused-write.md)
+- [`recover` leaves a moved value with no name, though the survivor had retained it](recover-drops-a-retained-value-of-an-open-move.md)
 - [`recover` dropped a copy from before a split](recover-drops-copy-from-before-split.md)
 - [`recover` deleted keys whose values a survivor had](recover-gives-up-values-that-survive.md)
 - [`recover` gave up nodes that had answered it with an error](recover-guard-takes-errors-for-death.md)
@@ -259,6 +265,8 @@
 - [A single node with TLS took up no renewed certificate](single-tls-node-kept-its-certificate.md)
 - [A single node with TLS did not start after the upgrade](single-tls-node-would-not-start.md)
 - [A slow clock revived a key that was revoked after a recovery](slow-clock-revives-a-revoked-key.md)
+- [A token could give other bytes an object's ETag and checksum, and any date](token-forges-etag.md)
+- [A token could read its bucket's lifecycle, with other users' prefixes](token-reads-lifecycle.md)
 - [An expired access key read a document that was saved later](wait-outlasts-its-access-key.md)
 
 ## Clients and commands
@@ -309,9 +317,10 @@
 - [A rule could be dated before values that nodes had only copied](copied-values-do-not-date-a-rule.md)
 - [A full node never caught up on deletes that kept versions](copy-of-kept-versions-finds-no-room.md)
 - [A cursor was refused beside `versions`](cursor-refuses-versions.md)
+- [A delete marker named a rule of expiry at its source, and not at a standby](delete-marker-names-a-rule.md)
 - [Deletes of an absent key used up its versions](deletes-of-an-absent-key-lock-it.md)
 - [A destroyed version stayed once its tombstone had gone](destroyed-version-outlives-its-tombstone.md)
-- [A version that the old source had destroyed returns when it follows the new one (open)](destroyed-version-returns-at-a-failback.md)
+- [A version that the old source had destroyed returned when it followed the new one](destroyed-version-returns-at-a-failback.md)
 - [A key that was being edited expired, if its put had given a date that was ahead](edit-after-a-date-ahead-expires-early.md)
 - [An expired cross-signature degraded the status, and blocked renewal](expired-cross-signature-counts-as-own-end.md)
 - [Expired access keys blocked new ones](expired-keys-blocked-new-ones.md)
@@ -320,7 +329,7 @@
 - [A start with fast clocks kept all later versions until that date](fast-clocks-at-a-start-keep-later-versions.md)
 - [A full node gave up values that moves had made kept versions, and `recover` lost them unnamed](full-node-trades-kept-versions-for-copies.md)
 - [Beside a fuller node, deletes under a history rule get 507 at once](fuller-node-refuses-markers.md)
-- [After a switch there and back, an inherited rule is the prefix's own (open)](inherited-rule-becomes-a-prefix-s-own.md)
+- [After a switch there and back, an inherited rule was the prefix's own](inherited-rule-becomes-a-prefix-s-own.md)
 - [Keys expired by a rule that had been replaced](keys-expire-by-a-replaced-rule.md)
 - [A large null version lost its id at a mirror's target](large-null-version-loses-its-id.md)
 - [A write that committed late shortened the life of the version that it replaced](late-commit-shortens-a-versions-life.md)
@@ -345,7 +354,7 @@
 - [A retried change of a rule undid a later one](retried-rule-change-applies-twice.md)
 - [A retried delete or copy of the null version applied twice](retry-of-a-null-version.md)
 - [The mirror's and the rules' routes missed the gate's rules](routes-missed-the-gates-rules.md)
-- [A new rule was dated ahead after a corrected leap (partly open)](rule-dated-ahead-after-a-leap.md)
+- [A new rule was dated ahead after a corrected leap](rule-dated-ahead-after-a-leap.md)
 - [A scan of versions listed a folder beyond its prefix](scan-of-versions-lists-a-folder-beyond-its-prefix.md)
 - [Deleting an object's past versions destroyed the current one](several-null-versions.md)
 - [A base that versions share was counted many times, or not at all](shared-bases-miscounted.md)
@@ -359,6 +368,7 @@
 - [Two of three machines rebooted, and expiry stayed late](two-reboots-make-expiry-late.md)
 - [A rule that `recover` had revived deleted the keys in every copy](unconfirmed-rule-expires-keys-in-copies.md)
 - [An undone rule could pass for one that `recover` had kept](undone-rule-passes-for-kept.md)
+- [A value that a rule spared expired once it was tagged or restored, if its date lay ahead](value-dated-ahead-expires-once-put-again.md)
 - [A key was no longer mirrored after its newest version had been destroyed at both sites](version-destroyed-at-both-sites-stops-key.md)
 - [A listing of versions skipped one that was there all the while](version-listing-skips-a-version.md)
 - [A repeated change of a bucket's rules got 404](versioning-retry-gets-404.md)
@@ -369,6 +379,7 @@
 ## S3
 
 - [An upload was aborted, and became an object too](abort-and-completion-both-succeed.md)
+- [A JSON array passed for a bucket's policy](array-passes-for-policy.md)
 - [boto3 took answers with a control character for 500](boto3-cannot-read-control-characters.md)
 - [A keyed S3 call that its bucket had decided was judged anew](bucket-answers-were-not-kept.md)
 - [A bucket's deletion ended the uploads of its successor](bucket-deletion-ends-new-uploads.md)
@@ -382,6 +393,7 @@
 - [An empty bucket was called not empty](empty-bucket-is-called-not-empty.md)
 - [A version that was brought back twice got 404 under the ETag in between](etag-between-two-undeletes.md)
 - [An HTTP value's ETag claimed parts that it lacked](etag-claims-parts.md)
+- [A form could replace an object that it was not meant to](form-replaces-other-object.md)
 - [A mirror with a prefix's key removed the target's empty bucket](narrow-key-removes-a-bucket.md)
 - [s5cmd passed over an object that was written twice in a second](objects-dated-ahead.md)
 - [An older C++ SDK's move lost its object](older-cpp-sdk-move-loses-object.md)
@@ -466,7 +478,7 @@
 - [The repeat of a batch with a large put got 507](repeated-batch-needs-room.md)
 - [The resend of an applied put got 507](resend-on-a-full-cluster.md)
 - [pyarrow's put applied twice if its `100 Continue` was lost](resent-put-that-heard-nothing.md)
-- [A nearly full node that restarts is sent more than it can hold (open)](restarted-node-s-room-is-spent-twice.md)
+- [A nearly full node that restarts is sent more than it can hold](restarted-node-s-room-is-spent-twice.md)
 - [Retried batches of deletes took a node past its memory](retried-batch-fills-memory.md)
 - [Retries of s5cmd and rclone apply twice](retries-without-an-id.md)
 - [The retry of a refused S3 call could be refused in another way](retry-gets-another-refusal.md)
@@ -546,6 +558,7 @@
 - [A crash while founding left three sound nodes unavailable for good](crash-while-founding.md)
 - [A disk that had caught up was proved old at its next reboot](current-disk-proved-old.md)
 - [A `forget` just after a stop stranded ranges](forget-strands-ranges.md)
+- [A forgotten drive that was taken back used its files' names again](forgotten-drive-uses-names-again.md)
 - [Nodes waited for a forgotten folder that came on beside them](forgotten-folder-met-again.md)
 - [A forgotten node came back](forgotten-node-comes-back.md)
 - [A founder founded a second cluster, or joined one that its settings didn't name](founder-in-wrong-cluster.md)
@@ -565,6 +578,7 @@
 - [Two namesakes kept a rebooted cluster down](namesakes-split-rebooted-nodes.md)
 - [An old disk from before `finish-upgrade` was turned away for good](old-disk-from-before-the-seal.md)
 - [A node on an old disk was neither linked to nor turned away](old-disk-neither-linked-nor-ended.md)
+- [A slightly old copy of a drive filled its node for good](old-drive-fills-its-node.md)
 - [An old copy of a single node displaced the cluster that grew from it](old-lone-disk-displaces-range.md)
 - [An old wait took the guard off a key's next value](old-wait-unguards-a-move.md)
 - [A parked replica waited for its trustee, even with no reboot](parked-waits-for-trustee.md)
@@ -628,7 +642,6 @@
 - [A repair paused whenever placement moved](repair-waits-anew.md)
 - [Requests for a range with no leader kept a node from finding the next range](route-inquiry-starves.md)
 - [The client followed routes into another cluster](routes-into-another-cluster.md)
-- [On saturated disks, saves can wait for seconds, and fail (open)](saturated-cluster-fails-saves.md)
 - [A range stayed short of a member among drained nodes](short-range-among-drained-nodes.md)
 - [A range that split during two starts on bare mount points never served again](split-names-empty-folders.md)
 - [Reads led to a split that could not commit, and a restart then stopped them](split-waits-in-the-log.md)
@@ -646,6 +659,7 @@
 - [A key without room for its history stopped a whole copy](copy-stops-at-a-key-without-room-for-its-history.md)
 - [A leader went on proposing deletes while both followers' disks had stalled](deletes-pile-up-beside-stalled-disks.md)
 - [A delta kept a base far larger than its compressed value](delta-keeps-large-base.md)
+- [A whole save became a delta on a base whose drive was away](delta-on-a-base-whose-drive-is-away.md)
 - [An earlier copy of the journal went unseen](earlier-journal-goes-unseen.md)
 - [Failed checkpoints overflowed the stack](failed-checkpoints-overflow-the-stack.md)
 - [An old copy of a cluster's first disk served by itself](first-disk-serves-alone.md)
@@ -674,12 +688,14 @@
 - [Racing appends to a value that came in parts got 412, and a refused one applied when it was repeated](racing-edits-of-pieces-get-412.md)
 - [Rows took the room that an empty disk would need](rows-outgrow-an-empty-disk.md)
 - [One lost table of the index kept a full node down for good](salvage-finds-no-room.md)
+- [On saturated disks, saves waited for seconds, and failed](saturated-cluster-fails-saves.md)
 - [The scrub read a base once for each version, and never reached damage](scrub-rereads-a-base.md)
 - [A second disk of the only host stayed empty](second-disk-stays-empty.md)
 - [`rm -r`, renames or undeletes on a full disk stopped writes for good](short-commands-fill-the-disk.md)
 - [On a small disk, slow downloads still shut out large requests](slow-downloads-on-a-small-disk.md)
 - [A small disk among larger ones lacked values that were accepted](small-disk-overfills.md)
 - [A stalled disk blocked the threads that read sockets, and what waited there applied late](stalled-disk-holds-writes.md)
+- [After a stall, a node stays behind while saves take all of the disks (open)](stalled-node-stays-behind-on-saturated-disks.md)
 - [A node on a full file system waited at its start, beside an idle journal](start-on-a-full-disk-waits.md)
 - [A node with a damaged index could not start on a full file system](start-with-kept-blocks-on-a-full-disk.md)
 - [A node with a small capacity could not start on a full file system](start-with-the-shortest-journal.md)
@@ -689,11 +705,12 @@
 
 - [Broken links held up a move for good, and could stop its range](broken-links-hold-a-move.md)
 - [A catch-up delayed its own pings, and never ended](catch-up-chokes-its-link.md)
-- [The status overestimates a catch-up while new keys take all of the disks (open)](catch-up-of-new-keys-is-overestimated.md)
+- [The status overestimated a catch-up while new keys took all of the disks](catch-up-of-new-keys-is-overestimated.md)
 - [Catch-up took over a gigabyte for values with many attributes](catch-up-pages-memory.md)
 - [A catch-up wrote every moved row in one turn](catch-up-writes-all-moves-at-once.md)
 - [A node that has just mended its index may pass for an old copy](caught-up-node-has-yet-to-store-its-epoch.md)
 - [A move or a stand-in hid every other fault of its range](change-under-way-hides-a-fault.md)
+- [Puts waited for copying on a drive that had holes for them](copies-hold-up-refills.md)
 - [Copies of a few ranges made all of a node's other replicas fall behind](copies-starve-sound-replicas.md)
 - [A backup of a copied folder saved the original's keys](copy-backs-up-the-original.md)
 - [An object that a copy through S3 brought back had the time of its first put](copy-inherits-the-time-of-a-put.md)
@@ -707,6 +724,7 @@
 - [A dead node ended deltas on the other two](dead-node-ends-deltas.md)
 - [A node refused a range's keys if each member had a broken link](each-member-has-a-broken-link.md)
 - [Empty replicas made a majority](empty-majority.md)
+- [`init --erase` wiped a running node's own drive while that was away](erase-takes-a-resting-drive.md)
 - [A copy that failed late got 200, and a move lost its object](failed-copy-gets-200.md)
 - [A folder that was copied under a running node panicked at every start](folder-copied-while-running.md)
 - [Under overload, answers came at the last moment](forwarded-puts-queue-on-slow-link.md)
@@ -719,6 +737,7 @@
 - [A keyed copy with other metadata got 200 and was dropped](keyed-copy-with-other-metadata-dropped.md)
 - [A node behind a wrong MTU kept its leaders](large-packets-lost.md)
 - [A leader with a damaged entry resigned before a successor could be elected](leader-gives-way-too-soon.md)
+- [A leader whose drive was away refused puts that the others had room for](leader-without-its-drive-refuses-puts.md)
 - [One overlong bound stopped every replica, again at each start](long-bounds.md)
 - [Two old disks passed over a node that had returned, and a dead stranger stopped every range](long-silent-node-is-passed-over.md)
 - [A node that has lost its list of files starts slowly (open)](lost-list-of-files-takes-long.md)
@@ -736,7 +755,9 @@
 - [Saves got 504 when their leader died after both followers had restarted](restarted-followers-know-no-fate.md)
 - [A restarted leader took no writes under a rule while the system range was down](restarted-leader-needs-the-system-range.md)
 - [A node that restarted while placement was down refused every stored key](restarted-node-knows-no-majority.md)
+- [A lost drive that came back whole filled its node for good](returned-drive-fills-its-node.md)
 - [A leader's 504 took 8 s to reach the client](slow-504-from-a-sound-leader.md)
+- [One slow bad sector took a drive away again and again](slow-bad-sector-is-never-repaired.md)
 - [800 slow uploads shut a node for everyone](slow-clients-shut-a-node.md)
 - [A follower behind a slow link never caught up, on a disk that its index half filled](slow-copy-is-cut-off-again-and-again.md)
 - [Hundreds of slow downloads shut out other clients](slow-downloads-shut-out.md)
@@ -744,7 +765,7 @@
 - [A slow name server kept a node out](slow-name-server.md)
 - [A write that waited in a frozen node applied late, if another started with a slow clock](slow-start-revives-a-frozen-write.md)
 - [A leader whose disk stalled during a move held saves for 2 s](stall-during-a-move-holds-saves.md)
-- [A leader whose disk stalled kept its ranges until the stall ended (open)](stall-goes-unproven.md)
+- [A leader whose disk stalled kept its ranges until the stall ended](stall-goes-unproven.md)
 - [A disk that stalled still held some saves for the whole stall](stall-holds-saves-for-a-second.md)
 - [A node of another cluster had a single node written off](stranger-writes-off-single-node.md)
 - [A short overload became an outage that did not end](surge-never-ends.md)

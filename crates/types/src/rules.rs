@@ -96,9 +96,10 @@ impl Expire {
     }
 
     /// Its date, if the item's own would tell wrongly whether it holds. The item's copies must [bring that along](GivenDate::rule_since).
+    /// A delete marker is no value, so it needs none.
     pub fn since_for(&self, item: &Item) -> Option<NonZeroU64> {
         let seems_to_hold = self.since_unix_ms <= first_unix_ms(&item.attributes, item.modified_unix_ms);
-        NonZeroU64::new(self.since_unix_ms).filter(|_| seems_to_hold != self.holds_for(item))
+        NonZeroU64::new(self.since_unix_ms).filter(|_| !item.is_marker() && seems_to_hold != self.holds_for(item))
     }
 
     /// The latest date that a put of the value may get in place of one that lies ahead, if this would otherwise no longer spare it.
