@@ -132,7 +132,7 @@ def measure(options: argparse.Namespace, case: str) -> list[list[Cost]]:
     """Each build's costs, in the rounds in which all finished something."""
     name = case.removesuffix("+tls")
     load = LOADS[name].format(sessions=options.sessions, text=options.text)
-    load += f" --load={options.load} --workers={options.workers} --timeout=60s"
+    load += f" --load={options.load} --workers={options.workers} --timeout=60s --duration=86400s"
     with ExitStack() as stack:
         builds = [
             stack.enter_context(Build(options, binary, options.port + PORTS_APART * n, name != case))
