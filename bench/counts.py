@@ -52,6 +52,7 @@ STAGES = {
 # These go by the clock, or by checkpoints, which do at Valgrind's pace. So their cost for an operation says little.
 TIMED = re.compile(
     r"tick|cleanup|heckpoint|Frozen|index::(folder|merge)|node::cluster|placement|watch_over|send_request"
+    r"|Samples::top"
 )
 ALLOCATES = re.compile(r"(_rjem_(malloc|mallocx|calloc|realloc|rallocx)|.*::__rust_(alloc|alloc_zeroed|realloc))$")
 COPIES = re.compile(r"__mem(cpy|move)_")
