@@ -43,6 +43,7 @@ emptying a trash folder would make no room on a full node. For the same reason a
 - `recover` was to give every retained value its new name. But a value from before a save may be another document, if its name was deleted and put again, and would then turn up under a stranger's key.
   Only the very version that was moved gets the new name.
 - It was to replace the item under the new name, as the move had. That item may itself have been moved away, and be the last copy. It now takes only a free name.
+- An intent on the new name counted as the value's arrival. But [its decision may be gone](bugs/recover-drops-a-retained-value-of-an-open-move.md), as in seed 8880.
 
 ## What it costs
 

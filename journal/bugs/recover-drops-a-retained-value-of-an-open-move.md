@@ -1,13 +1,18 @@
-# `recover` leaves a moved value with no name, though the survivor had retained it
+# `recover` left a moved value with no name, though the survivor had retained it
 
-**Open.** Found by `--missed-moves`: seed 8880 at 131ef22c fails with `lost move`. The other 447 such seeds below 20,000 pass.
+Found by `--missed-moves`: seed 8880 at 131ef22c failed with `lost move`. `recover` named both keys of a document's last move as `Torn`, and none of its names had the value.
 
-**How it shows.** A document is moved three times within 0.4 s, across ranges. The survivor retains its value at each move, is killed and restarts, and the other two nodes are lost 20 ms later.
-`recover` names the last two keys as `Torn`, and none of the four names has the value. [Recovery](../../docs/recovery.md) says that it keeps one.
+**Cause.** The old name was the batch's home. The survivor had the commit there, and so retained the value. In the new name's range it had the intent, and lacked the resolution.
+The other two had resolved it, so the home had erased its decision, and the survivor had that entry too.
+`retained::plan_returns` took the intent for the value's arrival, and gave nothing back. After the recovery the intent's range asked the home, which had no decision and answered `Aborted`.
 
-**Likely cause,** by reading alone. The last move's batch was still open on the survivor. `moves::has_arrived` counts an intent that is about to take the value as its arrival,
-so `retained::plan_returns` gives nothing back. If the intent then ends without the value, nothing does.
+| Fix | Why not, or why |
+|---|---|
+| Keep a decision until all members have resolved its intents | One dead node would keep every decision |
+| Commit the intent while its range is forced, since the record of the move proves the commit | It would keep the move's version. But forcing would need a way of its own to resolve a batch, also for merged copies and missing staged values |
+| **An open intent is no arrival** | Chosen. The value is given back as for any missed move, and the intent stays. If that commits, it replaces the value under the new name |
 
-**A fix to try.** While a range is forced, count such an intent only if its staged value is here and its batch will commit. Otherwise keep the retained value until the intent is resolved, and give it back then.
+If the value came back under its old name, and the intent then commits, both names have it. Both are reported.
 
-**Test.** It has no story yet. The seed changes with any change of schedules.
+The story `a_moved_value_gets_its_new_name_though_the_survivor_has_missed_only_the_resolution` fails without it.
+`a_moved_value_has_only_its_new_name_if_its_intent_commits_after_the_recovery` covers the other ending.

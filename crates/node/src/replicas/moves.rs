@@ -55,6 +55,12 @@ pub(super) fn erase(store: &mut Store, name: &MoveName, up_to: Stamp) -> Result<
     Ok(())
 }
 
+/// Whether an intent here is to give the new name its value.
+pub fn is_pending(replicas: &Replicas, view: &View, to: &Destination) -> Result<bool> {
+    let Some(owner) = replicas.owner(&to.key) else { return Ok(false) };
+    Ok(intents::get(view, owner, &to.key)?.is_some_and(|intent| intent.takes(to.version)))
+}
+
 /// Whether the move's new name here has the value, has had it, or is about to take it.
 pub fn has_arrived(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Move) -> Result<bool> {
     let (owner, item) = (replicas.owner(&to.key), view.item(&to.key)?.map(|record| record.item));
@@ -64,7 +70,7 @@ pub fn has_arrived(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Mo
     if let Some(owner) = owner {
         // A forced recovery raises the stamps past all that it has lost.
         let is_past = owner.stamps().last >= *stamp && owner.range().recovered_at.is_none_or(|at| at < *stamp);
-        if is_past || intents::get(view, owner, &to.key)?.is_some_and(|intent| intent.takes(to.version)) {
+        if is_past || is_pending(replicas, view, to)? {
             return Ok(true);
         }
     }

@@ -96,7 +96,9 @@ pub(super) fn plan_returns(replicas: &Replicas, view: &View, span: &Span) -> Res
             moved = next;
         }
         let is_intact = view.item(&moved.to.key)?.map(|own| !own.needs_repair());
-        if is_intact == Some(false) || !moves::has_arrived(replicas, view, &moved)? {
+        // The lost members may have resolved the intent, and its home erased the decision. It then ends here as if aborted.
+        let is_pending = moves::is_pending(replicas, view, &moved.to)?;
+        if is_intact == Some(false) || is_pending || !moves::has_arrived(replicas, view, &moved)? {
             let names = (is_same && is_intact != Some(true)).then_some(moved.to.key).or(Some(old_name));
             returns.extend(names.filter(|name| span.contains(name)).map(|name| (retained, name)));
         }

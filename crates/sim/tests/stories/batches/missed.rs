@@ -3,10 +3,12 @@
 //! The check of linearizability passes over keys that begin with `front-`.
 
 use super::{applied, batch, key};
-use crate::{members, tell, version};
+use crate::{members, reshaping::carries, tell, version};
+use oncekv_replication::Command;
 use oncekv_service::Response;
 use oncekv_sim::{Cluster, Dice, Shape, secs};
 use oncekv_types::{Action, Fingerprint, Key, Operation, Source};
+use oncekv_wire::{Message, Op};
 use std::collections::BTreeSet;
 
 const NAMES: usize = 40;
@@ -69,6 +71,35 @@ fn a_value_that_was_moved_to_a_range_in_which_the_survivor_is_behind_gets_its_ne
         cluster.start(behind);
         assert_eq!(lose(cluster, others), [key("front-z")].into());
         assert_eq!([value_of(cluster, &name(0)), value_of(cluster, "front-z")], [None, value]);
+    });
+}
+
+/// The home has erased its decision, so the survivor's intent ends as if the move had failed.
+#[test]
+fn a_moved_value_gets_its_new_name_though_the_survivor_has_missed_only_the_resolution() {
+    leave_an_intent(|to, behind| to == behind);
+}
+
+#[test]
+fn a_moved_value_has_only_its_new_name_if_its_intent_commits_after_the_recovery() {
+    leave_an_intent(|_, _| true);
+}
+
+/// The old name is the greater, and so the home.
+fn leave_an_intent(misses_resolution: fn(usize, usize) -> bool) {
+    tell_on_ranges(3, true, |cluster| {
+        let (from, to) = (name(NAMES - 1), "front-0");
+        let ([leader, other, behind], value) = (members(cluster, to), value_of(cluster, &from));
+        cluster.script.censor = Some(Box::new(move |sender, receiver, message| match message {
+            Message::Call { op: Op::OpenSource { .. }, .. } => sender == behind,
+            _ => misses_resolution(receiver, behind) && carries(message, |it| matches!(it, Command::Resolve(_))),
+        }));
+        rename(cluster, &from, to);
+        cluster.sleep(secs(1));
+        assert_eq!(cluster.retained(behind), 1);
+        assert!(lose(cluster, [leader, other]).contains(&key(to)));
+        cluster.sleep(secs(10));
+        assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [None, value]);
     });
 }
 
