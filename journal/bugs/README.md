@@ -230,7 +230,7 @@
 - [The preview of `recover` miscounted a restarted survivor's keys](preview-counts-too-few.md)
 - [`recover` refused its own code at an emptied node](previews-never-agree.md)
 - [`recover` applied a put that had been refused, and didn't say so](recover-applies-a-refused-write.md)
-- [`recover` leaves a moved value with no name, though the survivor had retained it](recover-drops-a-retained-value-of-an-open-move.md)
+- [`recover` left a moved value with no name, though the survivor had retained it](recover-drops-a-retained-value-of-an-open-move.md)
 - [`recover` dropped a copy from before a split](recover-drops-copy-from-before-split.md)
 - [`recover` deleted keys whose values a survivor had](recover-gives-up-values-that-survive.md)
 - [`recover` gave up nodes that had answered it with an error](recover-guard-takes-errors-for-death.md)
