@@ -62,6 +62,7 @@
 - [`--promote` succeeded for an ended mirror, while another wrote the same keys](promote-of-an-ended-prefix.md)
 - [A promoted target of a mirror had half of a batch, and documents with no name](promoted-mirror-is-no-state-of-its-source.md)
 - [Switching back to a rebuilt site could erase the older history](rebuilt-site-takes-the-older-history.md)
+- [`recover` loses a moved value unnamed, if the survivor applies the move only as its range is forced (open)](recover-forces-a-move-s-target-before-its-source.md)
 - [After `recover`, a mirror undid a restore](recover-has-the-mirror-undo-a-restore.md)
 - [An edited value that was renamed often stopped all overwrites at a mirror](renamed-edited-value-stalls-a-mirror.md)
 - [A replaced null version stayed at the first site](replaced-null-version-stays-after-a-switch.md)
@@ -197,6 +198,7 @@
 - [A purge called an account gone whose versions could all be read](purge-calls-kept-versions-gone.md)
 - [`purge` compressed keys that were excepted from compression](purge-compresses-excepted-keys.md)
 - [A purge ended an upload whose completions had all been refused](purge-ends-refused-upload.md)
+- [A purge fails on a drive whose file system is full (open)](purge-fails-on-a-full-drive.md)
 - [A purge on a full cluster filled the disk, and the node never opened again](purge-fills-the-disk.md)
 - [A purge said OK, and missed what had passed from one key to another](purge-finds-dead-bytes-by-names.md)
 - [A range's bound kept the beginning of a deleted key's name](purge-leaves-a-bound.md)
