@@ -5,7 +5,7 @@
 //!
 //! They lie under [keys](Key::retained) beyond every range. So they are this node's alone, and no client, peer or check sees them.
 
-use super::{intents::Taking, moves, remains::Remains, table::Replicas, tombstones};
+use super::{intents::Taking, moves, remains::Remains, replica::Replica, table::Replicas, tombstones};
 use crate::env::Env;
 use oncekv_service::Setback;
 use oncekv_storage::{Record, Result, View};
@@ -79,8 +79,8 @@ pub fn release(replicas: &Replicas, env: &mut Env, key: &Key) -> Result<()> {
 /// For the values that a range which is being forced would leave with no name: each with the name that it is to get. Call it while
 /// the range's replica is still here.
 ///
-/// One that is just as it was moved gets its new name, if that is free. Any other may be of another document by now, and only its
-/// old name is safe.
+/// One that is just as it was moved gets its new name, if that is free and its range has not been forced already. Any other may be
+/// of another document by now, and only its old name is safe.
 pub(super) fn plan_returns(replicas: &Replicas, view: &View, span: &Span) -> Result<Vec<(Key, Key)>> {
     let mut returns = Vec::new();
     for row in list(view, &Key::default()) {
@@ -99,7 +99,11 @@ pub(super) fn plan_returns(replicas: &Replicas, view: &View, span: &Span) -> Res
         // The lost members may have resolved the intent, and its home erased the decision. It then ends here as if aborted.
         let is_pending = moves::is_pending(replicas, view, &moved.to)?;
         if is_intact == Some(false) || is_pending || !moves::has_arrived(replicas, view, &moved)? {
-            let names = (is_same && is_intact != Some(true)).then_some(moved.to.key).or(Some(old_name));
+            // The move may have been only in a log's tail when the new name's range was forced. That range takes nothing now.
+            let was_forced = |owner: &Replica| owner.range().recovered_at >= Some(moved.stamp);
+            let is_too_late = !span.contains(&moved.to.key) && replicas.owner(&moved.to.key).is_some_and(was_forced);
+            let takes_new_name = is_same && is_intact != Some(true) && !is_too_late;
+            let names = takes_new_name.then_some(moved.to.key).or(Some(old_name));
             returns.extend(names.filter(|name| span.contains(name)).map(|name| (retained, name)));
         }
     }

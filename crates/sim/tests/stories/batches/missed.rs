@@ -103,6 +103,39 @@ fn leave_an_intent(misses_resolution: fn(usize, usize) -> bool) {
     });
 }
 
+fn takes_a_name_away(command: &Command) -> bool {
+    let Command::Write(write) = command else { return false };
+    write.batch().is_some_and(|batch| batch.clauses.iter().any(|clause| clause.moves_to.is_some()))
+}
+
+/// The new name's range is the lower, and so is forced before the survivor knows of the move.
+#[test]
+fn a_value_whose_move_applies_only_after_its_new_range_was_forced_gets_its_old_name_back() {
+    tell_on_ranges(3, true, |cluster| {
+        let (from, to) = (name(NAMES - 1), "front-0");
+        let ([leader, other, behind], value) = (members(cluster, &from), value_of(cluster, &from));
+        // It then leads nothing.
+        cluster.kill(behind);
+        cluster.sleep(secs(3));
+        cluster.start(behind);
+        cluster.sleep(secs(3));
+        cluster.hold_back(behind, &[key(to)]);
+        // It logs the entry that takes the old name away, and hears nothing after that.
+        let (mut holds_back, mut has_logged) = (cluster.script.censor.take().expect("it was just set"), false);
+        cluster.script.censor = Some(Box::new(move |sender, receiver, message| {
+            let is_dropped = (receiver == behind && has_logged) || holds_back(sender, receiver, message);
+            has_logged |= receiver == behind && !is_dropped && carries(message, takes_a_name_away);
+            is_dropped
+        }));
+        applied(cluster.call(leader, batch(vec![Operation::new(key(to), Action::Move(Source::new(key(&from))))])));
+        assert_eq!(cluster.retained(behind), 0);
+        let named = lose(cluster, [leader, other]);
+        cluster.sleep(secs(10));
+        assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [value, None]);
+        assert!(named.contains(&key(&from)));
+    });
+}
+
 #[test]
 fn a_value_that_was_saved_anew_and_moved_while_the_survivor_was_down_gets_its_old_name_back() {
     miss_a_save_and_a_move(false);
