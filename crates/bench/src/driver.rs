@@ -27,8 +27,7 @@ use tokio::{
     time::{Instant, interval_at, sleep, sleep_until, timeout_at},
 };
 
-/// In an open loop, further operations wait in the driver, which counts as latency. Callers with a deadline get the most.
-const OPEN_AT_ONCE: u32 = 512;
+/// In an open loop, further operations wait in the driver, which counts as latency. Each holds its value in memory.
 pub const MOST_AT_ONCE: u32 = 4000;
 const WRITE_ATTEMPTS: usize = 5;
 const COMPLAINTS_SHOWN: u64 = 10;
@@ -231,8 +230,6 @@ impl Driver {
     }
 
     async fn send_when_due(self: &Arc<Self>, mut ops: impl Iterator<Item = Op>, times: impl Iterator<Item = Instant>) {
-        let at_once = self.manner.deadline.map_or(OPEN_AT_ONCE, |_| MOST_AT_ONCE);
-        let _unused = self.slots.acquire_many(MOST_AT_ONCE - at_once).await;
         for due in times {
             if due > Instant::now() {
                 sleep_until(due).await;

@@ -1,6 +1,6 @@
 //! A client's settings.
 
-use crate::{Client, Error, pool::Pool, routes::Routes, transport::Transport};
+use crate::{Client, Error, plain::Plain, pool::Pool, routes::Routes, transport::Transport};
 use http::{HeaderValue, Uri};
 use hyper_rustls::ConfigBuilderExt;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -23,12 +23,22 @@ pub struct Builder {
     deadline: Option<Duration>,
     is_bulk: bool,
     zone: Option<String>,
+    may_share: bool,
 }
 
 impl Builder {
     pub(crate) fn new(endpoint: &str) -> Self {
         let (endpoints, timeout) = (vec![endpoint.into()], Duration::from_secs(30));
-        Self { endpoints, token: None, ca_pem: None, timeout, deadline: None, is_bulk: false, zone: None }
+        Self {
+            endpoints,
+            token: None,
+            ca_pem: None,
+            timeout,
+            deadline: None,
+            is_bulk: false,
+            zone: None,
+            may_share: true,
+        }
     }
 
     /// Another node to begin with, in case the first is down.
@@ -70,6 +80,12 @@ impl Builder {
         Self { zone: Some(zone.into()), ..self }
     }
 
+    /// Speaks only HTTP/1.1, with a connection for each open request. By default, many requests share a few connections to each
+    /// node, which costs less. This is for measuring what other clients get, and for looking at the traffic.
+    pub fn plain_http(self) -> Self {
+        Self { may_share: false, ..self }
+    }
+
     /// Checks the settings. It connects to nothing yet.
     pub fn build(self) -> Result<Client, Error> {
         let endpoints: Vec<Arc<str>> = self.endpoints.iter().map(|url| origin(url)).collect::<Result<_, _>>()?;
@@ -81,7 +97,7 @@ impl Builder {
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIME));
-        let pool = Pool::new(tcp, Arc::new(self.tls(secure)?).into());
+        let pool = Pool::new(Plain::new(tcp, Arc::new(self.tls(secure)?).into()), self.may_share);
         let authorization = self.token.as_deref().map(bearer).transpose()?;
         let routes = Mutex::new(Routes::new(endpoints, secure, self.zone));
         let (cluster, follows_routes, is_behind_proxy, active_format, clock, hot, slow_uploads) = Default::default();

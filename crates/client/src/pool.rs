@@ -1,199 +1,223 @@
-//! Connections to nodes. The task that makes a request also drives its connection.
-//!
-//! hyper's own pool gives each connection a task, so a request changes threads twice, and its body once for each chunk.
-//! See `journal/front-end-cpu.md`.
+//! Connections to nodes. A node that offers it gets a few shared ones, and any other a plain one for each open request.
 
-use crate::{lookups::Resolver, payload::Body, routes::Url};
-use bytes::Bytes;
-use futures_util::FutureExt;
-use http::{HeaderValue, Request, Response, Uri, header};
-use http_body_util::Either;
-use hyper::{
-    body::{Frame, Incoming, SizeHint},
-    client::conn::http1,
+use crate::{
+    lanes::{self, Lane, Lanes, Unopened},
+    payload::Body,
+    plain::{self, Plain},
+    routes::Url,
 };
-use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use bytes::Bytes;
+use http::{HeaderValue, Request, Response, header};
+use hyper::body::{Body as _, Frame, SizeHint};
+use oncekv_calls::{Connection, OFFER, Outgoing, PROTOCOL, RequestHead};
 use std::{
     collections::BTreeMap,
-    future::poll_fn,
-    pin::{Pin, pin},
+    error::Error,
+    pin::Pin,
     sync::{
-        Arc, Mutex, MutexGuard, Weak,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::{Context, Poll},
     time::Duration,
 };
 use tokio::{
-    io::BufReader,
-    net::TcpStream,
-    task::{JoinHandle, unconstrained},
-    time::{Instant, sleep},
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout},
 };
-use tokio_rustls::{TlsConnector, client::TlsStream};
-use tower_service::Service;
 
-/// Well under the time after which a node closes a quiet connection.
-const KEEP_IDLE: Duration = Duration::from_secs(20);
-const SWEEP_EVERY: Duration = Duration::from_secs(1);
-/// rustls asks its socket for only 4 KiB at a time.
-const TLS_READ_BYTES: usize = 32 << 10;
+/// A longer body has a connection of its own, which costs little beside it.
+const MOST_SHARED_BYTES: u64 = 4 << 20;
+/// So many requests go to a node before it has shown whether it shares connections. Others wait for that.
+const FIRST_REQUESTS: usize = 4;
+/// A node may keep a new connection waiting for 3 s, and so may the network.
+const UPGRADE_TIME: Duration = Duration::from_secs(7);
+const HELLO_TIME: Duration = Duration::from_secs(1);
 
-type Cause = Box<dyn std::error::Error + Send + Sync>;
-type Stream = tokio_util::either::Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
-type Driver = Box<http1::Connection<TokioIo<Stream>, Body>>;
+pub(crate) type Cause = Arc<dyn Error + Send + Sync>;
 
 pub(crate) enum Failure {
-    /// Nothing was sent.
-    NoConnection(Cause),
-    Broken(hyper::Error),
+    /// The node has not got the request, and never will.
+    NotSent(Cause),
+    Broken(Cause),
 }
+
+/// In a request's extensions: it needs a connection of its own, since its body may be slow, or its answer long in coming.
+#[derive(Clone)]
+pub(crate) struct Alone;
 
 pub(crate) struct Pool {
-    tcp: HttpConnector<Resolver>,
-    tls: TlsConnector,
-    idle: Arc<Mutex<Idle>>,
+    plain: Plain,
+    may_share: bool,
+    nodes: Mutex<BTreeMap<Url, Node>>,
 }
 
-#[derive(Default)]
-struct Idle {
-    /// Each with the end of its last use. The latest comes last.
-    by_node: BTreeMap<Url, Vec<(Instant, Connection)>>,
-    sweeper: Option<JoinHandle<()>>,
+struct Node {
+    /// Closed once any request to it has ended.
+    first_requests: Arc<Semaphore>,
+    /// Its name as `Host`, if its last plain answer offered to share.
+    offered_by: Option<HeaderValue>,
+    lanes: Lanes,
 }
 
-struct Connection {
-    url: Url,
-    host: HeaderValue,
-    sender: http1::SendRequest<Body>,
-    /// `None` once it has ended, or has a task of its own.
-    driver: Option<Driver>,
+enum Way {
+    Shared(HeaderValue),
+    Plain,
+    Unknown(Arc<Semaphore>),
 }
 
-/// An answer's body. If it has been read to its end, dropping it frees the connection for another request.
-pub(crate) struct Answer {
-    body: Incoming,
-    connection: Option<Connection>,
-    idle: Arc<Mutex<Idle>>,
+enum Choice {
+    /// With the request's head, and the length of its body.
+    Shared(Arc<Connection<Body>>, Vec<u8>, usize),
+    /// It may be one of the first requests, and may have found an idle connection.
+    Plain(Option<OwnedSemaphorePermit>, Option<plain::Connection>),
 }
 
-fn lock(idle: &Mutex<Idle>) -> MutexGuard<'_, Idle> {
-    idle.lock().expect("nothing panics under this lock")
-}
-
-impl Connection {
-    /// A request or a body gets any error.
-    fn drive(&mut self, cx: &mut Context<'_>) {
-        self.driver.take_if(|driver| driver.poll_unpin(cx).is_ready());
+impl From<oncekv_calls::Failure> for Failure {
+    fn from(failure: oncekv_calls::Failure) -> Self {
+        match failure {
+            oncekv_calls::Failure::NotTaken(_) => Self::NotSent(Arc::new(failure)),
+            oncekv_calls::Failure::Broken(_) => Self::Broken(Arc::new(failure)),
+        }
     }
+}
 
-    /// It first takes in whatever has happened since it was last driven.
-    fn is_ready(&mut self) -> bool {
-        self.driver.take_if(|driver| unconstrained(driver).now_or_never().is_some());
-        self.sender.is_ready()
-    }
+/// An answer's body.
+pub(crate) enum Answer {
+    Plain(plain::Answer),
+    Shared(oncekv_calls::Answer<Body>),
 }
 
 impl Pool {
-    pub fn new(tcp: HttpConnector<Resolver>, tls: TlsConnector) -> Self {
-        Self { tcp, tls, idle: Arc::default() }
+    pub fn new(plain: Plain, may_share: bool) -> Self {
+        Self { plain, may_share, nodes: Mutex::default() }
     }
 
-    /// The request has only a path. `is_connected` is set before any of it can leave.
+    fn nodes(&self) -> MutexGuard<'_, BTreeMap<Url, Node>> {
+        self.nodes.lock().expect("nothing panics under this lock")
+    }
+
+    /// The request has only a path. `is_connected` is set before any of it can leave. Dropping the future withdraws it.
     pub async fn send(
         &self,
         url: &Url,
         mut request: Request<Body>,
         is_connected: &AtomicBool,
     ) -> Result<Response<Answer>, Failure> {
-        let mut connection = match self.reuse(url) {
-            Some(connection) => connection,
-            None => Box::pin(self.connect(url)).await.map_err(Failure::NoConnection)?,
-        };
-        is_connected.store(true, Relaxed);
-        // A long upload needs a core of its own, and must go on while its caller is busy.
-        if let Either::Right(_) = request.body() {
-            connection.driver.take().map(tokio::spawn);
-        }
-        request.headers_mut().insert(header::HOST, connection.host.clone());
-        let mut response = pin!(connection.sender.send_request(request));
-        let response = poll_fn(|cx| {
-            connection.drive(cx);
-            response.as_mut().poll(cx)
-        });
-        let response = response.await.map_err(Failure::Broken)?;
-        Ok(response.map(|body| Answer { body, connection: Some(connection), idle: self.idle.clone() }))
-    }
-
-    fn reuse(&self, url: &Url) -> Option<Connection> {
-        loop {
-            let (used_at, mut connection) = lock(&self.idle).by_node.get_mut(url)?.pop()?;
-            if used_at.elapsed() < KEEP_IDLE && connection.is_ready() {
-                return Some(connection);
-            }
-        }
-    }
-
-    async fn connect(&self, url: &Url) -> Result<Connection, Cause> {
-        let origin: Uri = url.parse()?;
-        let authority = origin.authority().ok_or("the URL has no host")?;
-        let (host, tcp) = (authority.as_str().try_into()?, self.tcp.clone().call(origin.clone()).await?.into_inner());
-        let stream = match origin.scheme_str() {
-            Some("http") => Stream::Left(tcp),
-            _ => {
-                let name = authority.host().trim_matches(['[', ']']).to_owned().try_into()?;
-                Stream::Right(self.tls.connect(name, BufReader::with_capacity(TLS_READ_BYTES, tcp)).await?.into())
+        let (_first, idle) = match self.choose(url, &mut request).await? {
+            Choice::Plain(first, idle) => (first, idle),
+            Choice::Shared(connection, head, body_bytes) => {
+                let pending = connection.call(Outgoing { head, body: request.into_body(), body_bytes })?;
+                drop(connection);
+                is_connected.store(true, Relaxed);
+                return Ok(pending.answer().await?.map(Answer::Shared));
             }
         };
-        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
-        let sweeper = &mut lock(&self.idle).sweeper;
-        if sweeper.as_ref().is_none_or(JoinHandle::is_finished) {
-            *sweeper = Some(tokio::spawn(sweep(Arc::downgrade(&self.idle))));
+        let response = Box::pin(self.plain.send(url, idle, request, is_connected)).await;
+        if self.may_share {
+            self.note_offer(url, response.as_ref().ok());
         }
-        Ok(Connection { url: url.clone(), host, sender, driver: Some(Box::new(driver)) })
+        Ok(response?.map(Answer::Plain))
+    }
+
+    async fn choose(&self, url: &Url, request: &mut Request<Body>) -> Result<Choice, Failure> {
+        const PLAIN: Result<Choice, Failure> = Ok(Choice::Plain(None, None));
+        let stated = || request.headers().get(header::CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
+        let size = request.body().size_hint().exact().or_else(stated).filter(|&size| size <= MOST_SHARED_BYTES);
+        let Some(size) = size.filter(|_| self.may_share && request.extensions().get::<Alone>().is_none()) else {
+            return PLAIN;
+        };
+        let host = loop {
+            match self.way_to(url) {
+                Way::Shared(host) => break host,
+                Way::Plain => return PLAIN,
+                Way::Unknown(first_requests) => {
+                    if let Ok(place) = Box::pin(first_requests.acquire_owned()).await {
+                        return Ok(Choice::Plain(Some(place), None));
+                    }
+                }
+            }
+        };
+        request.headers_mut().insert(header::HOST, host);
+        let Some(head) = RequestHead::encode(request, size) else { return PLAIN };
+        let connection = match self.lane_to(url, size as usize) {
+            Some(Lane::Open(connection)) => connection,
+            Some(Lane::Opening(_)) if let idle @ Some(_) = self.plain.reuse(url) => {
+                return Ok(Choice::Plain(None, idle));
+            }
+            Some(Lane::Opening(opening)) => match opening.await {
+                Ok(connection) => connection,
+                Err(Unopened::NoConnection(cause)) => return Err(Failure::NotSent(cause)),
+                Err(Unopened::Declined(_)) => return PLAIN,
+            },
+            None => return PLAIN,
+        };
+        Ok(Choice::Shared(connection, head, size as usize))
+    }
+
+    fn way_to(&self, url: &Url) -> Way {
+        let mut nodes = self.nodes();
+        let Some(node) = nodes.get(url) else {
+            return Way::Unknown(nodes.entry(url.clone()).or_default().first_requests.clone());
+        };
+        match &node.offered_by {
+            _ if !node.first_requests.is_closed() => Way::Unknown(node.first_requests.clone()),
+            Some(host) => Way::Shared(host.clone()),
+            None => Way::Plain,
+        }
+    }
+
+    /// `None` if the node has just declined.
+    fn lane_to(&self, url: &Url, body_bytes: usize) -> Option<Lane> {
+        let mut nodes = self.nodes();
+        let node = nodes.get_mut(url)?;
+        node.lanes.choose(body_bytes, || lanes::open(share(self.plain.clone(), url.clone())))
+    }
+
+    fn note_offer(&self, url: &Url, response: Option<&Response<plain::Answer>>) {
+        let mut nodes = self.nodes();
+        let node = nodes.entry(url.clone()).or_default();
+        if let Some(response) = response {
+            let offers = response.headers().get(OFFER).is_some_and(|protocol| protocol == PROTOCOL);
+            node.offered_by = offers.then(|| response.body().host());
+        }
+        node.first_requests.close();
     }
 }
 
-/// Lets go of the connections that have been idle for too long, or that their nodes have closed.
-async fn sweep(idle: Weak<Mutex<Idle>>) {
-    loop {
-        sleep(SWEEP_EVERY).await;
-        let Some(idle) = idle.upgrade() else { return };
-        lock(&idle).by_node.retain(|_, connections| {
-            connections.retain_mut(|(used_at, connection)| match used_at.elapsed() {
-                unused if unused < SWEEP_EVERY => true,
-                unused => unused < KEEP_IDLE && connection.is_ready(),
-            });
-            !connections.is_empty()
-        });
+impl Default for Node {
+    fn default() -> Self {
+        Self { first_requests: Semaphore::new(FIRST_REQUESTS).into(), offered_by: None, lanes: Lanes::default() }
     }
+}
+
+async fn share(plain: Plain, url: Url) -> Result<(Connection<Body>, impl Future<Output = ()>), Unopened> {
+    let upgrade = async {
+        let (mut stream, host) = plain.dial(&url).await?;
+        Ok(oncekv_calls::upgrade(&mut stream, host.as_bytes()).await.unwrap_or(false).then_some(stream))
+    };
+    let late = Err(Box::<dyn Error + Send + Sync>::from("the node did not take the connection in time"));
+    let (stream, declined) =
+        (timeout(UPGRADE_TIME, upgrade).await.unwrap_or(late), || Unopened::Declined(Instant::now()));
+    let stream = stream.map_err(|cause| Unopened::NoConnection(cause.into()))?.ok_or_else(declined)?;
+    timeout(HELLO_TIME, Connection::open(stream)).await.ok().and_then(Result::ok).ok_or_else(declined)
 }
 
 impl hyper::body::Body for Answer {
     type Data = Bytes;
-    type Error = hyper::Error;
+    type Error = Box<dyn Error + Send + Sync>;
 
-    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        if let frame @ Poll::Ready(_) = Pin::new(&mut self.body).poll_frame(cx) {
-            return frame;
+    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        match self.get_mut() {
+            Self::Plain(body) => Pin::new(body).poll_frame(cx).map_err(Into::into),
+            Self::Shared(body) => Pin::new(body).poll_frame(cx).map_err(Into::into),
         }
-        self.connection.as_mut().expect("only dropping takes it").drive(cx);
-        Pin::new(&mut self.body).poll_frame(cx)
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
-    }
-}
-
-impl Drop for Answer {
-    fn drop(&mut self) {
-        // One with a task of its own may be just about to get ready.
-        let is_fit = |it: &mut Connection| {
-            it.sender.is_ready() || it.is_ready() || (it.driver.is_none() && !it.sender.is_closed())
-        };
-        if let Some(connection) = self.connection.take_if(is_fit) {
-            lock(&self.idle).by_node.entry(connection.url.clone()).or_default().push((Instant::now(), connection));
+        match self {
+            Self::Plain(body) => body.size_hint(),
+            Self::Shared(body) => body.size_hint(),
         }
     }
 }

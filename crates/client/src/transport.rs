@@ -5,7 +5,7 @@ use crate::{
     clock::Clock,
     error::{is_tls_failure, root_cause},
     payload::{Body, Payload, Progress, Stage},
-    pool::{Answer, Failure, Pool},
+    pool::{Alone, Answer, Failure, Pool},
     read::Hot,
     routes::{Choice, Routes, Traffic, Url},
     setback::{Doubt, Setback, behind_proxy, is_from_node, is_verdict, speaks_for_one_copy},
@@ -44,6 +44,9 @@ const UPLOAD_BYTES: u64 = 4 << 10;
 
 /// An attempt seldom adds more to its call's.
 const MOST_OWN_HEADERS: usize = 6;
+
+/// A probe asks after the node, and not after one of its connections.
+const PROBE: &str = "/healthz";
 
 const SILENT: &str = "the node fell silent";
 const LATE: &str = "no answer came in time";
@@ -424,6 +427,9 @@ impl Transport {
         let mut request = Request::new(body);
         *request.uri_mut() = call.path.parse().map_err(|why| Setback::Final(Error::invalid(why)))?;
         *request.method_mut() = call.method.clone();
+        if matches!(call.body, Payload::Streamed { .. }) || !call.wait.is_zero() || call.path == PROBE {
+            request.extensions_mut().insert(Alone);
+        }
         let headers = request.headers_mut();
         headers.reserve(call.headers.len() + MOST_OWN_HEADERS);
         headers.extend(call.headers.iter().map(|(name, value)| (name.clone(), value.clone())));
@@ -452,9 +458,9 @@ impl Transport {
     ) -> Result<Response<Answer>, Setback> {
         let began = Instant::now();
         let response = self.pool.send(url, request, is_connected).await.map_err(|failure| match failure {
-            Failure::NoConnection(error) if is_tls_failure(&*error) => Setback::Untrusted(root_cause(&*error)),
-            Failure::NoConnection(error) => Setback::Unreachable(root_cause(&*error)),
-            Failure::Broken(error) => Setback::InDoubt(root_cause(&error)),
+            Failure::NotSent(error) if is_tls_failure(&*error) => Setback::Untrusted(root_cause(&*error)),
+            Failure::NotSent(error) => Setback::Unreachable(root_cause(&*error)),
+            Failure::Broken(error) => Setback::InDoubt(root_cause(&*error)),
         })?;
         // It takes a request only if that left before we knew our cluster.
         let was_refused = response.status() == StatusCode::MISDIRECTED_REQUEST;
@@ -483,7 +489,7 @@ pub(crate) fn version<B>(response: &Response<B>) -> Option<String> {
 async fn next_chunk(body: &mut Answer) -> Result<Option<Bytes>, String> {
     // A node may wait out an overload between the pages of a scan.
     let frame = timeout(3 * ANSWER_TIME, body.frame()).await.map_err(|_| SILENT)?;
-    Ok(frame.transpose().map_err(|error| root_cause(&error))?.map(|frame| frame.into_data().unwrap_or_default()))
+    Ok(frame.transpose().map_err(|error| root_cause(&*error))?.map(|frame| frame.into_data().unwrap_or_default()))
 }
 
 pub(crate) async fn read_whole(response: Response<Answer>) -> Result<Response<Bytes>, Setback> {

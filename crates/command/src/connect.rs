@@ -28,6 +28,9 @@ pub struct Options {
     /// How long to keep trying each request
     #[arg(long, global = true, default_value = "10s", value_name = "TIME")]
     timeout: humantime::Duration,
+    /// Speak only HTTP/1.1, with a connection for each open request, as other clients do
+    #[arg(long, global = true, env = "ONCEKV_PLAIN_HTTP")]
+    plain_http: bool,
     /// Print JSON, one value a line
     #[arg(long, global = true)]
     pub json: bool,
@@ -72,6 +75,7 @@ impl Options {
             builder = builder.ca_pem(fs::read(path).context(path.display().to_string())?);
         }
         builder = self.client_zone.as_deref().into_iter().fold(builder, Builder::zone);
+        builder = if self.plain_http { builder.plain_http() } else { builder };
         Ok(if self.is_bulk { builder.bulk() } else { builder })
     }
 }

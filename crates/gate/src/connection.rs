@@ -13,9 +13,10 @@ use crate::{
     listen::last_call,
     sips::{self, Sips},
     socket::{Link, Socket},
+    upload::Source,
     with_urgency,
 };
-use http::{HeaderValue, Request, Response, Version, header};
+use http::{HeaderValue, Request, Response, StatusCode, Version, header, request::Parts};
 use hyper::{
     body::{Body, Incoming},
     server::conn::http1,
@@ -42,7 +43,7 @@ use tokio_util::sync::CancellationToken;
 /// This many connections may keep their buffers between requests.
 pub(crate) const WARM_CONNECTIONS: usize = 512;
 /// And for this long.
-const WARM_FOR: Duration = Duration::from_millis(500);
+pub(crate) const WARM_FOR: Duration = Duration::from_millis(500);
 /// Between requests. A proxy must be the one to close, or its next request may meet our close, and fail. Envoy waits longest, for an hour.
 /// A connection that rests has no buffers, and gives up its seat to a new one.
 const KEEP_ALIVE: Duration = Duration::from_mins(65);
@@ -133,12 +134,11 @@ impl Gate {
         let service = service_fn(|request| self.answer(request, link, &draining, &handler));
         let (mut socket, mut last_call) = (Socket::new(stream, link, &self.spool), pin!(last_call(&draining)));
         let (alarm, echoes) = (Alarm::default(), Echoes::new());
-        let may_wait = || !self.seats.has_busy_seat();
         let mut patience = self.limits.idle;
         loop {
             tokio::select! {
                 biased;
-                has_more = socket.has_more(may_wait) => if !has_more { return Ending::Closed },
+                has_more = poll_fn(|cx| socket.poll_has_more(cx, !self.seats.has_busy_seat())) => if !has_more { return Ending::Closed },
                 () = alarm.until(link.begin_idle() + patience) => return Ending::Closed,
                 () = &mut last_call => return Ending::Closed,
             }
@@ -188,6 +188,7 @@ impl Gate {
                     tracing::debug!(%error, "a connection ended badly");
                     return Ending::Closed;
                 }
+                Turn::Ended(Ok(())) if link.is_shared() => {}
                 Turn::Ended(Ok(())) | Turn::Silent => return Ending::Closed,
                 Turn::Resting => patience = self.limits.idle.max(KEEP_ALIVE),
             }
@@ -195,7 +196,12 @@ impl Gate {
             let parts = connection.into_parts();
             socket = parts.io.into_inner().into_inner();
             socket.put_back(&parts.read_buf);
+            if link.is_shared() {
+                break;
+            }
         }
+        Box::pin(self.share(socket, link, &handler)).await;
+        Ending::Closed
     }
 
     fn answer<F: Future<Output = Response<B>>, B>(
@@ -207,15 +213,39 @@ impl Gate {
     ) -> impl Future<Output = Result<Response<B>, Infallible>> {
         link.begin_request();
         link.end_idle();
-        let (mut head, body) = request.into_parts();
+        let (head, body) = request.into_parts();
+        let is_old = head.version == Version::HTTP_10;
+        let answer = self.handle(head, Source::Http(body), link, handler);
+        async move {
+            let mut response = answer.await;
+            // An HTTP/1.0 request is refused if it does not say where its body ends.
+            let body_is_left = !link.is_read_whole() || (is_old && response.status().is_client_error());
+            if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+                link.set_shared();
+            } else if draining.is_cancelled() || self.is_outdated() || body_is_left {
+                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+            } else {
+                link.begin_answer();
+            }
+            Ok(response)
+        }
+    }
+
+    /// Every request comes through here, whether or not its connection is shared.
+    pub(crate) fn handle<F: Future<Output = Response<B>>, B>(
+        &self,
+        mut head: Parts,
+        body: Source,
+        link: &Arc<Link>,
+        handler: &impl Fn(Request<Upload>) -> F,
+    ) -> impl Future<Output = Response<B>> {
         let waited = link.take_wait();
         let caller = Caller { link: link.clone(), clock: Clock::after(waited) };
         // The handler refuses a request for which this fails.
         let (timeout, is_bulk) = head::load(&head.headers).unwrap_or_default();
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout.saturating_sub(waited)));
         let urgency = Urgency { deadline, is_bulk, has_waited: false, left: link.left.clone() };
-        let upload = Upload::new(body, self.limits.idle, caller.clone());
-        let (is_old, is_safe) = (head.version == Version::HTTP_10, head.method.is_safe());
+        let (upload, is_safe) = (Upload::new(body, self.limits.idle, caller.clone()), head.method.is_safe());
         head.extensions.insert(caller);
         let answer = Box::pin(with_urgency(urgency, handler(Request::from_parts(head, upload))));
         async move {
@@ -226,14 +256,7 @@ impl Gate {
             let reads = is_safe || response.extensions().get::<crate::ShowsData>().is_some();
             link.set_shows_data(reads && response.status().is_success());
             self.correct_date(response.headers_mut());
-            // An HTTP/1.0 request is refused if it does not say where its body ends.
-            let body_is_left = !link.is_read_whole() || (is_old && response.status().is_client_error());
-            if draining.is_cancelled() || self.is_outdated() || body_is_left {
-                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-            } else {
-                link.begin_answer();
-            }
-            Ok(response)
+            response
         }
     }
 }

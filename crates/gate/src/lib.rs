@@ -23,6 +23,7 @@ mod read_ahead;
 mod samples;
 mod seats;
 mod sending;
+mod shared;
 mod shares;
 mod sips;
 mod socket;
@@ -43,6 +44,7 @@ pub use gather::UploadError;
 pub use head::{BadHead, check_head, header_lines, is_through_proxy};
 pub use listen::NO_SEAT;
 pub use pages::{Batch, OpenScan, Pages, Rest, Share, Start};
+pub use shared::{offer_sharing, switch_to_sharing};
 pub use shares::{Allotment, Shares};
 pub use upload::{STALLED, Upload};
 pub use urgency::{Urgency, with_urgency};
@@ -118,6 +120,8 @@ pub struct Gate {
     /// Places for connections that keep their buffers between requests.
     warm: Semaphore,
     tls_buffers: Semaphore,
+    /// In bytes, for the bodies on shared connections that wait for memory.
+    parked: Arc<Semaphore>,
     lobby: Arc<Semaphore>,
     lobby_size: usize,
     turned_away: AtomicU64,
@@ -147,6 +151,7 @@ impl Gate {
             seats: Seats::new(limits.connections.min(most_seats)),
             warm: Semaphore::new(connection::WARM_CONNECTIONS),
             tls_buffers: Semaphore::new(read_ahead::BUFFERS),
+            parked: Semaphore::new(shared::PARKED_BYTES).into(),
             lobby: Arc::new(Semaphore::new(lobby_size)),
             lobby_size,
             turned_away: AtomicU64::new(0),

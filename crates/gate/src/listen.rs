@@ -39,8 +39,18 @@ const LAST_CALL: Duration = Duration::from_millis(500);
 /// The reason of a refusal for too many connections or requests.
 pub const NO_SEAT: &str = "connections";
 const TOO_MANY: &str = r#"{"error":"overloaded","message":"the node has too many connections; try again shortly"}"#;
+const NO_SEAT_HEADERS: [(&str, &str); 3] =
+    [("retry-after", "1"), (oncekv_api::OVERLOAD, NO_SEAT), ("content-type", "application/json")];
 
 impl Gate {
+    /// The answer to a call that has found no seat.
+    pub(crate) fn turn_away(&self) -> Response<String> {
+        self.turned_away.fetch_add(1, Ordering::Relaxed);
+        let answer = Response::builder().status(http::StatusCode::TOO_MANY_REQUESTS);
+        let answer = NO_SEAT_HEADERS.into_iter().fold(answer, |answer, (name, text)| answer.header(name, text));
+        answer.body(TOO_MANY.into()).expect("its headers are valid")
+    }
+
     /// Answers requests on `listener` in the background, until the gate is drained.
     pub fn listen<H, F, B>(self: &Arc<Self>, listener: TcpListener, tls: Option<Arc<ServerConfig>>, handler: H)
     where
@@ -141,10 +151,9 @@ impl Gate {
         };
         if ending == Ending::NoSeat {
             self.turned_away.fetch_add(1, Ordering::Relaxed);
-            let head = "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\nretry-after: 1";
-            let (head, length) = (format!("{head}\r\noncekv-overload: {NO_SEAT}"), TOO_MANY.len());
-            let answer =
-                format!("{head}\r\ncontent-type: application/json\r\ncontent-length: {length}\r\n\r\n{TOO_MANY}");
+            let headers = String::from_iter(NO_SEAT_HEADERS.map(|(name, text)| format!("{name}: {text}\r\n")));
+            let (head, length) = ("HTTP/1.1 429 Too Many Requests\r\nconnection: close", TOO_MANY.len());
+            let answer = format!("{head}\r\n{headers}content-length: {length}\r\n\r\n{TOO_MANY}");
             let _client_left = stream.write_all(answer.as_bytes()).await;
         }
         link.set_has_buffers(false);

@@ -114,6 +114,11 @@ impl Seats {
         self.take(&self.busy, Kind::Busy, link).await
     }
 
+    /// For a call on a shared connection, which can't be left unread while it waits.
+    pub fn try_busy(&self) -> Option<SemaphorePermit<'_>> {
+        self.busy.try_acquire().ok()
+    }
+
     /// The wait is ours, so the connection does not count as idle meanwhile.
     pub async fn long_head(&self, link: &Link) -> Option<SemaphorePermit<'_>> {
         let began = Instant::now();

@@ -3,13 +3,12 @@
 //! An answer that shows data goes out only while its access key holds. One whose memory is wanted goes through a
 //! [`Backlog`], which hyper takes for sent.
 
-use crate::{alarm::Alarm, backlog::Backlog, spool::Spool};
+use crate::{alarm::Alarm, backlog::Backlog, shared::Inflow, spool::Spool};
 use bytes::{Buf, Bytes};
 use futures_util::{future::BoxFuture, task::AtomicWaker};
 use oncekv_access::Grant;
 use oncekv_types::Error;
 use std::{
-    future::poll_fn,
     io::{self, IoSlice},
     mem::MaybeUninit,
     pin::Pin,
@@ -49,6 +48,9 @@ pub(crate) struct Link {
     pub haste: Alarm,
     /// For what a front end does now and then while a body arrives.
     pub chores: Alarm,
+    /// The body of a call on a shared connection. Each call there has a link of its own.
+    pub inflow: Inflow,
+    is_shared: AtomicBool,
     /// Of the request that is being answered.
     note: Mutex<crate::Note>,
     moved_bytes: AtomicUsize,
@@ -82,6 +84,22 @@ impl crate::Caller {
 }
 
 impl Link {
+    /// The connection is shared from now on, or this is a call on one.
+    pub fn set_shared(&self) {
+        self.is_shared.store(true, Relaxed);
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared.load(Relaxed)
+    }
+
+    /// Readies a call's link for another call. False if anything still refers to the first.
+    pub fn renew(link: &mut Arc<Self>) -> bool {
+        let Some(link) = Arc::get_mut(link) else { return false };
+        (link.note, link.grant, link.spools_until, link.has_backlog, link.gives_up_seat) = Default::default();
+        !link.left.is_cancelled()
+    }
+
     pub fn note(&self) -> impl std::ops::DerefMut<Target = crate::Note> {
         self.note.lock().expect("nothing panics under this lock")
     }
@@ -208,29 +226,28 @@ pub(crate) struct Socket<'a, S> {
     backlog: Option<Box<Backlog>>,
 }
 
-impl<'a, S: AsyncRead + Unpin> Socket<'a, S> {
+impl<'a, S> Socket<'a, S> {
     pub fn new(stream: S, link: &'a Link, spool: &'a Arc<Spool>) -> Self {
         Self { stream, link, unread: Bytes::new(), confirming: None, spool, backlog: None }
     }
+}
 
+impl<S: AsyncRead + Unpin> Socket<'_, S> {
     /// Makes `bytes` the next to be read.
     pub fn put_back(&mut self, bytes: &[u8]) {
         self.unread = [bytes, &self.unread].concat().into();
     }
 
     /// Waits, with no buffer, until there is something to read. False if the stream has ended instead.
-    pub async fn has_more(&mut self, may_wait: impl Fn() -> bool) -> bool {
-        poll_fn(|cx| {
-            if self.unread.is_empty() {
-                let mut memory = [MaybeUninit::uninit(); FIRST_READ_BYTES];
-                let room_bytes = if may_wait() { SPARING_READ_BYTES } else { FIRST_READ_BYTES };
-                let mut buffer = ReadBuf::uninit(&mut memory[..room_bytes]);
-                let _leaves_it_empty = ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer));
-                self.unread = Bytes::copy_from_slice(buffer.filled());
-            }
-            Poll::Ready(!self.unread.is_empty())
-        })
-        .await
+    pub fn poll_has_more(&mut self, cx: &mut Context<'_>, may_wait: bool) -> Poll<bool> {
+        if self.unread.is_empty() {
+            let mut memory = [MaybeUninit::uninit(); FIRST_READ_BYTES];
+            let room_bytes = if may_wait { SPARING_READ_BYTES } else { FIRST_READ_BYTES };
+            let mut buffer = ReadBuf::uninit(&mut memory[..room_bytes]);
+            let _leaves_it_empty = ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer));
+            self.unread = Bytes::copy_from_slice(buffer.filled());
+        }
+        Poll::Ready(!self.unread.is_empty())
     }
 }
 

@@ -155,6 +155,9 @@ impl From<UploadError<io::Error>> for Failure {
         let (status, code) = match &error {
             UploadError::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             UploadError::Overloaded => return Error::Overloaded(Limit::Memory).into(),
+            UploadError::Broken(cause) if cause.kind() == io::ErrorKind::OutOfMemory => {
+                return Error::Overloaded(Limit::Memory).into();
+            }
             UploadError::Broken(cause) if cause.kind() == io::ErrorKind::TimedOut => {
                 (StatusCode::REQUEST_TIMEOUT, "bad_body")
             }

@@ -134,12 +134,16 @@ impl Api {
 
     /// The handler for [`Gate::listen`].
     pub async fn answer(self: Arc<Self>, request: http::Request<Upload>) -> Reply {
+        if let Some(switch) = oncekv_gate::switch_to_sharing(&request) {
+            return switch.map(|()| body::empty(StatusCode::OK).into_body());
+        }
         let route = Route::find(request.method(), request.uri().path());
         let reads = route.is_none_or(Route::reads);
         self.observe_as(Asked::of_route(route, &request), request, async |mut request| {
             let caller: Caller = request.extensions().get().cloned().expect("the gate names the caller");
             let tells_of_proxy =
                 (!reads || request.uri().path() == "/v1/routes") && oncekv_gate::is_through_proxy(request.headers());
+            let offer = oncekv_gate::offer_sharing(&request);
             let cors = self.cors_origins.get().map(|origins| cors::Cors::take(origins, &mut request));
             let routed = match cors.as_ref().and_then(cors::Cors::answer_preflight) {
                 Some(answer) => Ok(answer),
@@ -153,6 +157,7 @@ impl Api {
                 reply.headers_mut().insert(oncekv_api::PROXIED, http::HeaderValue::from_static("true"));
             }
             self.name_cluster(&mut reply);
+            reply.headers_mut().extend(offer);
             cors.into_iter().for_each(|cors| cors.add_to(reply.headers_mut()));
             reply
         })
