@@ -1,6 +1,8 @@
 //! The project's chores. They need Rust, a C compiler, `make`, `cargo-nextest`, `tar`, and `git` with the whole history.
 
 mod bugs;
+mod dist;
+mod guided;
 mod releases;
 mod steps;
 
@@ -13,6 +15,8 @@ const USAGE: &str = "usage: cargo xtask TASK
   quick              The part of that which starts no cluster of processes, to use while you work
   build              All of `check` that compiles: lints, doc tests, the test programs and the last release
   release NAME       Builds an earlier release, such as 0.6.0, as target/releases/NAME/bin/oncekv
+  guided             Builds target/guided/oncekv by a profile of the usual workloads. It needs `llvm-profdata`
+  dist               Packs that build into dist/, as an archive and a wheel. It also needs Python with `venv`
   bugs               Writes the index of journal/bugs";
 
 /// They have a folder of their own, since Cargo locks it, and the tests are built meanwhile.
@@ -44,6 +48,8 @@ fn main() -> ExitCode {
         ["quick"] => in_turn(&LINTS).and_then(|()| in_turn(&QUICK_TESTS)),
         ["build"] => build(),
         ["release", name] => releases::install(name),
+        ["guided"] => guided::build(),
+        ["dist"] => dist::build(),
         ["bugs"] => bugs::write_index(),
         _ => {
             eprintln!("{USAGE}");
