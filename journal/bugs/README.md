@@ -720,6 +720,7 @@
 - [A copy that had caught up stopped, as if it had gone back again](copy-settles-with-too-low-a-number.md)
 - [A copy's source in plain UTF-8 got no answer](copy-source-outside-ascii.md)
 - [A copy waited 15 s for a leader whose disk had stalled](copy-waits-for-a-stalled-leader.md)
+- [A fixed crowd gathered behind the busiest of many tenants](crowd-gathers-behind-the-busiest-tenant.md)
 - [A crowd of connections got its 429 after 17 s, and `recover` took the node for dead](crowd-waits-in-turn.md)
 - [A leader that was cut off kept its readers waiting](cut-off-leader-keeps-readers-waiting.md)
 - [A node that had been cut off made expiry follow a leap](cut-off-node-brings-back-a-later-time.md)

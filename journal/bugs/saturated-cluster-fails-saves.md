@@ -39,10 +39,7 @@ So 0.6.0 also fails with no fault that we made. Which cause began it there was n
 **Cost.** A leader learns of impatient callers half a second later, and in a long surge it tries a longer line again. Over a minute of twice the disks' speed, with callers
 that leave after 0.8 s, 98.7 saves of 100 a second succeeded in the simulator, against 99.0. Beside a flood of its own large writes, a tenant's small ones get at most two thirds of the disks.
 
-**What is left.** A fixed crowd that serves many tenants gathers behind the busiest, since tenants get equal shares. `documents` with `--prefix=` has a tenant for each user.
-In one run of a minute, with a debug build on four busy cores, the median put took 45 ms and the p99 2.4 s. None failed, but some attempts got 429, and the rate was 84 MB/s.
-The wait follows from equal shares. The lost rate doesn't, and is not traced. We guess that the busiest tenant's ration leaves the disks idle.
-Release 0.6.0 has it too. A trace of `documents` with a folder for each user, on disks of 2 GiB and a busy machine, with dev builds, gave it 92 and 78 MB/s, and put p99s of 2.1 and 2.7 s. With the fixes it gave 92 and 93 MB/s, and 2.2 s twice.
+With many tenants, the crowd also [gathered behind the busiest](crowd-gathers-behind-the-busiest-tenant.md).
 
 **Wrong guess.** That the node which led nothing held the others up. It only showed that there had been a hiccup. Two fixes were undone on that suspicion.
 

@@ -28,26 +28,40 @@ struct Habit {
 }
 
 #[derive(Default)]
-pub struct Habits(FxHashMap<Party, Habit>);
+pub struct Habits {
+    parties: FxHashMap<Party, Habit>,
+    /// Of all parties, also those that are not remembered, and of the one with the most.
+    recent_bytes: f64,
+    most_recent_bytes: f64,
+}
 
 impl Habits {
     pub fn on_begun(&mut self, party: Party, bytes: u64) {
-        let habit = self.0.entry(party).or_default();
+        let habit = self.parties.entry(party).or_default();
         habit.bytes += bytes as f64;
         habit.recent_bytes += bytes as f64;
+        self.recent_bytes += bytes as f64;
+        self.most_recent_bytes = self.most_recent_bytes.max(habit.recent_bytes);
+    }
+
+    /// Of the recent bytes, what the busiest party has had.
+    pub fn largest_share(&self) -> f64 {
+        self.most_recent_bytes / self.recent_bytes.max(1.0)
     }
 
     pub fn recent_bytes(&self, party: Party) -> f64 {
-        self.0.get(&party).map_or(0.0, |habit| habit.recent_bytes)
+        self.parties.get(&party).map_or(0.0, |habit| habit.recent_bytes)
     }
 
     pub fn is_kept_by(&self, party: Party) -> bool {
-        self.0.get(&party).is_some_and(|habit| habit.bytes < habit.credit_bytes)
+        self.parties.get(&party).is_some_and(|habit| habit.bytes < habit.credit_bytes)
     }
 
     pub fn on_tick(&mut self, is_contended: bool) {
-        let all_bytes: f64 = self.0.values().map(|habit| habit.bytes.max(habit.usual_bytes)).sum();
-        self.0.retain(|_, Habit { bytes, usual_bytes, credit_bytes, recent_bytes }| {
+        self.recent_bytes *= RECENT_FADE;
+        self.most_recent_bytes *= RECENT_FADE;
+        let all_bytes: f64 = self.parties.values().map(|habit| habit.bytes.max(habit.usual_bytes)).sum();
+        self.parties.retain(|_, Habit { bytes, usual_bytes, credit_bytes, recent_bytes }| {
             let bytes = std::mem::take(bytes);
             *usual_bytes =
                 if is_contended { *usual_bytes * FADE } else { *usual_bytes + LEARN * (bytes - *usual_bytes) };

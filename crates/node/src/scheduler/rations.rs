@@ -5,7 +5,7 @@
 //! shrinks for as long as its party is *hungry*: it wants more, here or on a peer. So whoever asks for less than there
 //! is goes at once, and those who want it all share the rest equally. A party that keeps to its
 //! [habit](super::habits) is not hungry, whatever its backlog. A tenant's large writes are never held to less than a
-//! third of its bytes. See `journal/rations.md`.
+//! third of its bytes. Among many parties of which none stands out, there are no rations until the line is long. See `journal/rations.md`.
 
 use super::{Tenant, habits::Habits};
 use oncekv_types::{Moment, NameHash, NodeId};
@@ -30,6 +30,10 @@ const FADE: f64 = 0.95;
 const LARGE_BYTES: u64 = 1 << 20;
 /// A tenant's large writes give way only while its small ones have had less than this many times their bytes.
 const SMALL_PER_LARGE: f64 = 2.0;
+/// A party with more of a leader's bytes stands out. Of two, one always does.
+const DOMINANT_SHARE: f64 = 0.4;
+/// In time of the disk. Everyone can wait behind a shorter line.
+const LONG_LINE: Duration = Duration::from_millis(250);
 /// How long a small write shows that there is someone to leave room for, and how long a disk's speed is remembered.
 const REMEMBERED_FOR: Duration = Duration::from_secs(2);
 /// A shorter queue holds up nobody. It is also the least time between two reports to a leader.
@@ -89,6 +93,7 @@ pub struct Rations {
     hungriest: Option<(Party, u8)>,
     /// The party with the most in line, likewise.
     largest: Option<Party>,
+    is_line_long: bool,
     /// The last two tenants with small writes, here or on a peer, the later first.
     small_writers: [Option<(NameHash, Moment)>; 2],
     own_small_writer: Option<(NameHash, Moment)>,
@@ -150,6 +155,13 @@ impl Rations {
         self.small_writers.iter().flatten().any(|&(tenant, at)| now - at < REMEMBERED_FOR && is_other(tenant))
     }
 
+    /// A fixed crowd that saves for many tenants would gather behind whichever was held, and leave the disks short of work.
+    fn apply_to(&self, party: Party, now: Moment) -> bool {
+        let is_called_for =
+            party.kind == PartyKind::Bulk || self.is_line_long || self.habits.largest_share() > DOMINANT_SHARE;
+        is_called_for && !self.queues.is_empty() && self.has_neighbours(party, now)
+    }
+
     /// Whether these are large writes that have had less than their part of their tenant's bytes. If those waited, a fixed
     /// crowd's clients would gather behind them, while the few that were left filled the disks with small ones.
     fn is_owed_its_part(&self, party: Party) -> bool {
@@ -178,7 +190,7 @@ impl Rations {
 
     /// Whether the party may begin another write to these members.
     pub fn allows(&mut self, party: Party, leader: NodeId, members: impl Iterator<Item = NodeId>, now: Moment) -> bool {
-        if self.queues.is_empty() || !self.has_neighbours(party, now) || self.is_owed_its_part(party) {
+        if !self.apply_to(party, now) || self.is_owed_its_part(party) {
             return true;
         }
         let ration = self.ration(party);
@@ -204,7 +216,7 @@ impl Rations {
 
     pub fn spend(&mut self, party: Party, members: impl Iterator<Item = NodeId>, bytes: u64, now: Moment) {
         self.habits.on_begun(party, bytes);
-        if self.queues.is_empty() || !self.has_neighbours(party, now) {
+        if !self.apply_to(party, now) {
             return;
         }
         for node in members {
@@ -233,8 +245,10 @@ impl Rations {
     /// `waiting` has each party's bytes in line.
     pub fn on_tick(&mut self, waiting: &FxHashMap<Party, u64>, now: Moment) {
         self.largest = waiting.iter().max_by_key(|&(_, bytes)| bytes).map(|(&party, _)| party);
-        // It has made the line, even if it is alone so far, or the disks' speeds are not known yet.
         let all_bytes: u64 = waiting.values().sum();
+        self.is_line_long =
+            self.queues.values().any(|queue| all_bytes as f64 > queue.bytes_per_s as f64 * LONG_LINE.as_secs_f64());
+        // It has made the line, even if it is alone so far, or the disks' speeds are not known yet.
         if let Some(party) = self.largest.filter(|party| waiting[party] > all_bytes / 4 * 3) {
             self.hungry.entry(party).or_default().is_held_in_tick = true;
         }

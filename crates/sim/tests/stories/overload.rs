@@ -16,6 +16,8 @@ const DISK_BYTES_PER_S: u64 = CAPACITY as u64 * 41_500;
 #[derive(Default)]
 struct Crowd {
     prefix: &'static str,
+    /// Folders before the prefix. The first gets an eighth of the puts, and all share the rest.
+    tenants: Option<usize>,
     /// Unless they take all nodes in turn.
     node: Option<usize>,
     /// So many a second, whatever the answers.
@@ -53,7 +55,9 @@ impl Crowd {
         self.sent += 1;
         let large_bytes = self.large_one_in.filter(|&one_in| self.sent.is_multiple_of(one_in)).map(|_| 1 << 20);
         let size_bytes = large_bytes.or(self.value_bytes).unwrap_or(VALUE_BYTES);
-        let write = cluster.write(&format!("{}{}", self.prefix, Load::key(self.sent % 500)), Some(size_bytes));
+        let tenant = self.tenants.map(|tenants| if self.sent.is_multiple_of(8) { 0 } else { self.sent % tenants });
+        let folder = tenant.map_or(String::new(), |tenant| format!("{}{tenant}/", self.prefix.trim_end_matches('/')));
+        let write = cluster.write(&format!("{folder}{}{}", self.prefix, Load::key(self.sent % 500)), Some(size_bytes));
         let node = self.node.unwrap_or(self.sent % cluster.machines.len());
         let id = cluster.submit_with(node, Request::Write(write), self.urgency);
         self.open.push((id, cluster.now, retries));
@@ -192,6 +196,46 @@ fn a_fixed_crowd_does_not_stay_gathered_behind_its_large_puts() {
         crowd.large_one_in = Some(10);
         run(cluster, secs(4), &mut [crowd]);
     });
+}
+
+#[test]
+fn a_fixed_crowd_that_saves_for_many_tenants_does_not_gather_behind_the_busiest() {
+    tell_on_slow_disks(|cluster| {
+        let crowd = &mut Crowd { tenants: Some(61), callers: 20, ..Crowd::default() };
+        run(cluster, secs(20), &mut [crowd]);
+        let settled = cluster.now;
+        run(cluster, secs(10), &mut [crowd]);
+        let successes = crowd.successes(cluster, settled);
+        crowd.callers = 0;
+        run(cluster, secs(1), &mut [crowd]);
+        crowd.assert_served_since(settled, ms(500));
+        assert!(successes >= 0.97 * f64::from(CAPACITY), "{successes} puts a second succeeded");
+    });
+}
+
+/// Many light tenants take half of the disks. Of their puts, 99% must succeed `within` that time.
+fn assert_light_tenants_keep_their_speed(imports: Option<usize>, within: Duration) {
+    tell_on_slow_disks(|cluster| {
+        let imports = &mut Crowd { prefix: "import/", tenants: imports, rate: 3 * CAPACITY, ..Crowd::default() };
+        let others = &mut Crowd { prefix: "user/", tenants: Some(61), rate: CAPACITY / 2, ..Crowd::default() };
+        run(cluster, secs(8), &mut [imports, others]);
+        let found = cluster.now;
+        run(cluster, secs(15), &mut [imports, others]);
+        let harmed = others.sent_since(found).filter(|it| !it.succeeded() || it.took >= within).count();
+        assert!(harmed * 100 < others.sent_since(found).count(), "{harmed} of the others' puts failed or were slow");
+    });
+}
+
+#[test]
+fn many_light_tenants_keep_their_speed_beside_an_import() {
+    assert_light_tenants_keep_their_speed(None, ms(100));
+}
+
+/// An open bug: see `journal/bugs/crowd-gathers-behind-the-busiest-tenant.md`.
+#[test]
+#[should_panic(expected = "failed or were slow")]
+fn many_light_tenants_keep_their_speed_beside_several_imports() {
+    assert_light_tenants_keep_their_speed(Some(5), ms(100));
 }
 
 #[test]
