@@ -131,6 +131,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [S3](s3-on-s3s.md) | How much to leave to the `s3s` crate |
 | [Access keys](access-keys.md) | One table, copied to every node under a lease |
 | [Verdicts](verdicts.md) | A node asks the members what became of a write whose leader died or stalled |
+| [Unsynced commits](unsynced-commits.md) | A save doesn't wait for its leader's disk when both followers have it |
 | [Silent nodes](silent-nodes.md) | The Rust client probes a quiet node beside another, and soon gives up on it |
 | [Backups](backups.md) | Backups in parts, and since an earlier one |
 | [Backups' limits](backup-limits.md) | What a restore refuses, and what a backup must carry |

@@ -1,5 +1,5 @@
 //! Checks, in every order of events within some bounds, the rules that `oncekv-replication` adds to Raft: doubt, the
-//! fence, suspension, parking, gaps, judges, excuses, old witnesses, relays and giving way. It is a second, much smaller statement of those rules, and
+//! fence, suspension, parking, gaps, judges, excuses, old witnesses, relays, giving way, and commits that the leader's disk lacks. It is a second, much smaller statement of those rules, and
 //! shares no code with them.
 //!
 //! One range has replicas 0, 1 and 2, and perhaps 3. A *disk* is anything that can act as a replica. The main fault is
@@ -75,6 +75,9 @@ pub struct Bounds {
     /// Times that one follower hands entries to another
     #[arg(long, default_value_t = 0)]
     pub relays: u8,
+    /// Times that a leader's disk stalls. What it appends is then unsynced, until the disk goes on or a crash takes that
+    #[arg(long, default_value_t = 0)]
+    pub tails: u8,
     /// Messages that arrive at any later time, and at any disk of their receiver
     #[arg(long, default_value_t = 0)]
     pub late: u8,
@@ -124,6 +127,10 @@ pub enum Flaw {
     GiveWayUnasked,
     /// A relay goes out although its entries have been overwritten meanwhile
     RelayOverwritten,
+    /// A leader learns of no incarnation from an acknowledgement
+    AckWithoutFence,
+    /// A replica with a damaged value asks the others only once
+    AskOnce,
 }
 
 pub struct Verdict {

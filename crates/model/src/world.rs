@@ -21,6 +21,7 @@ pub mod sometimes {
     pub const FLOOR_SINKS: &str = "a review lowers a floor";
     pub const RELAYED: &str = "a relay is taken";
     pub const GAVE_WAY: &str = "a replica votes for a shorter log";
+    pub const UNSYNCED: &str = "an entry commits that its leader has not synced";
     pub const LAST_CHANGE: &str = "the last change of members commits";
 }
 
@@ -49,6 +50,7 @@ pub struct World {
     spoils: u8,
     reviews: u8,
     relays: u8,
+    tails: u8,
     delayed: u8,
     epochs: u8,
 }
@@ -85,6 +87,9 @@ pub enum Event {
     Spoil { disk: usize, intact: usize },
     Review(usize),
     BeginRelay { from: usize, to: usize },
+    Stall(usize),
+    Sync(usize),
+    Crash(usize),
 }
 
 impl Bounds {
@@ -190,6 +195,8 @@ impl Model for Bounds {
             events.extend(disk.may_stand(self).then_some(Event::Stand(at)));
             events.extend((disk.is_leader() && world.writes < self.writes).then_some(Event::Write(at)));
             events.extend(disk.may_change(self).then_some(Event::Change(at)));
+            events.extend((world.tails < self.tails && disk.may_stall()).then_some(Event::Stall(at)));
+            events.extend([Event::Sync(at), Event::Crash(at)].into_iter().filter(|_| disk.has_tail()));
             let may_reboot = world.reboots < self.reboots && (!self.bare || world.victim == Some(at));
             events.extend((may_reboot || disk.is_stopping()).then_some(Event::Reboot(at)));
             events.extend((self.releases > 0 && disk.is_stopping()).then_some(Event::Restart(at)));
@@ -309,6 +316,7 @@ impl Model for Bounds {
             Event::Spoil { disk, intact } => {
                 world.spoils += 1;
                 world.victim = Some(world.disks[disk].replica);
+                world.disks[disk].sync(self);
                 world.disks[disk].spoil(intact);
             }
             Event::Review(disk) => {
@@ -317,8 +325,15 @@ impl Model for Bounds {
             }
             Event::BeginRelay { from, to } => {
                 world.relays += 1;
+                world.disks[from].sync(self);
                 world.disks[from].begin_relay(&before.disks[to]);
             }
+            Event::Stall(disk) => {
+                world.tails += 1;
+                world.disks[disk].stall();
+            }
+            Event::Sync(disk) => world.disks[disk].sync(self),
+            Event::Crash(disk) => world.disks[disk].crash(),
         }
         let furthest = world.disks.iter().max_by_key(|disk| disk.commit).expect("there are disks");
         if furthest.log[..furthest.commit].starts_with(&world.committed) {
@@ -365,6 +380,7 @@ impl Model for Bounds {
             Property::sometimes(sometimes::FLOOR_SINKS, |_, world: &World| world.shows(Feat::LoweredFloor)),
             Property::sometimes(sometimes::RELAYED, |_, world: &World| world.shows(Feat::TookRelay)),
             Property::sometimes(sometimes::GAVE_WAY, |_, world: &World| world.shows(Feat::GaveWay)),
+            Property::sometimes(sometimes::UNSYNCED, |_, world: &World| world.shows(Feat::CommittedUnsynced)),
             Property::sometimes(sometimes::LAST_CHANGE, |bounds: &Self, world: &World| {
                 let last = bounds.steps.min(bounds.generations().len() as u8 - 1);
                 last > 0 && world.disks.iter().any(|disk| disk.generation() == last)

@@ -111,6 +111,12 @@ fn relays_and_giving_way_lose_nothing() {
 }
 
 #[test]
+fn an_entry_that_only_the_followers_have_synced_is_not_lost() {
+    holds("--tails 1 --replica 1", &[UNSYNCED, FENCED]);
+    holds("--tails 1 --forks 0 --spoils 1 --reviews 1", &[UNSYNCED, GAVE_WAY]);
+}
+
+#[test]
 fn the_model_finds_each_flaw() {
     for arguments in [
         "--flaw no-fence",
@@ -132,6 +138,8 @@ fn the_model_finds_each_flaw() {
         "--flaw trust-alone --changes grow --replica 0",
         "--flaw give-way-unasked --forks 0 --spoils 1",
         "--flaw relay-overwritten --forks 0 --relays 1",
+        "--flaw ack-without-fence --tails 1 --replica 1",
+        "--flaw ask-once --tails 1 --forks 0 --spoils 1 --reviews 1",
     ] {
         assert!(check(arguments).counterexample.is_some(), "{arguments} passes");
     }

@@ -5,7 +5,7 @@ use crate::{
     cx::Cx,
     env::{Env, PeerNews},
     recovery,
-    replicas::{Notice, Replicas, contest, open, presence, receive, settle, stalls::Stalls, tick::Ticker},
+    replicas::{Notice, Replicas, contest, open, outrun, presence, receive, settle, stalls::Stalls, tick::Ticker},
     requests::{Requests, Services},
     stop::Stop,
     task::{Shared, Task},
@@ -105,6 +105,7 @@ impl Core {
                 env.store.wake_at(),
                 env.waiters.next_timer(),
                 replicas.holds.next_lapse(),
+                replicas.outrun.wake_at(),
                 stall,
                 self.services.leader.wake_at(),
             ]
@@ -305,6 +306,7 @@ impl Core {
         settle::settle_dirty(replicas, env)?;
         leader.admit(replicas, env);
         settle::settle_dirty(replicas, env)?;
+        outrun::commit_due(replicas, env);
         replicas.take_notices().into_iter().for_each(|notice| self.on_notice(replicas, env, notice));
         feeds.with(|feeds| feeds.pump(replicas, env))
     }

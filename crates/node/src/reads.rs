@@ -17,9 +17,9 @@ use crate::{
     excerpts,
     memory::{Line, Memory, Need, Reservation},
     recovery::ValueRepair,
-    replicas::{Replicas, lost_receipts, receipts, settle},
+    replicas::{Replicas, lost_receipts, outrun, receipts, settle},
     routing::Router,
-    task::Served,
+    task::{Fail, Served},
 };
 use futures_util::future::{Either, ready};
 use oncekv_replication::{Surroundings, confirmed_commit};
@@ -65,7 +65,17 @@ pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
         Ok((range.id, Either::Right(env.read_rounds.join(range, leader, own, awaited))))
     })?;
     let commit = commit.await.map_err(|_| cx.elsewhere(&span.start))?;
-    cx.with(|replicas, env| settle::current_part(replicas, env, range, span, commit))
+    let current_part = || cx.with(|replicas, env| settle::current_part(replicas, env, range, span, commit));
+    match current_part() {
+        Err(Fail::Refused(_)) if Box::pin(await_own_disk(cx, span)).await? => current_part(),
+        current => current,
+    }
+}
+
+/// Waits until this node has applied what it has [committed unsynced](outrun) within the span. Returns whether there was any.
+pub async fn await_own_disk(cx: &Cx, span: &Span) -> Served<bool> {
+    let Some(applied) = cx.with(|replicas, _| outrun::await_disk(replicas, span)) else { return Ok(false) };
+    Ok(cx.unless_stalled(applied).await?.is_ok())
 }
 
 /// What a get draws on.

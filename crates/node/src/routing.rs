@@ -3,7 +3,7 @@
 use crate::{
     cx::Cx,
     env::Env,
-    replicas::Replicas,
+    replicas::{Replica, Replicas},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
 use oncekv_replication::Surroundings;
@@ -171,7 +171,8 @@ pub fn response(reply: Reply) -> Served<Response> {
 }
 
 fn reads_here(replicas: &Replicas, env: &Env, key: &Key) -> bool {
-    replicas.serving(key).is_some_and(|own| !own.group().is_standing_in()) && env.peers.is_prompt(env.id)
+    let is_current = |own: &Replica| !own.group().is_standing_in() && !own.group().has_unsynced_commits();
+    replicas.serving(key).is_some_and(is_current) && env.peers.is_prompt(env.id)
 }
 
 fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<Lead> {

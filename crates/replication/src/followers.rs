@@ -1,6 +1,7 @@
 //! A leader's dealings with its followers: it counts their acknowledgements, sends heartbeats, and hands over.
 //!
-//! Invariant: an acknowledgement counts only once the leader's own disk has the entry too.
+//! Invariant: Raft counts an acknowledgement only once the leader's own disk has the entry too. The one way past that is
+//! [`crate::Group::commit_unsynced`].
 
 use crate::{Surroundings, consensus::Consensus, election::ticket, lag::Lag};
 use oncekv_types::{LogIndex, NodeId, Position, ReplicaId, Term};
@@ -46,12 +47,11 @@ impl Followers {
     fn get_mut(&mut self, raft: &Consensus, replica: ReplicaId) -> &mut Follower {
         let follower = self.all.entry(replica).or_default();
         if follower.term != raft.term() {
-            let commits = [raft.committed(); 2];
             *follower = Follower {
                 term: raft.term(),
                 urgent: true,
-                commits,
-                lag: Lag::behind(raft.committed()),
+                commits: [raft.synced_commit(); 2],
+                lag: Lag::behind(raft.synced_commit()),
                 ..Follower::default()
             };
         }
@@ -126,13 +126,14 @@ impl Followers {
     }
 
     fn send_heartbeat(&mut self, raft: &mut Consensus, to: ReplicaId, now: u64) {
-        let (commit, follower) = (raft.commit(), self.get_mut(raft, to));
+        // A follower is not behind for entries that only the leader's disk keeps from being counted.
+        let (due, follower) = (raft.synced_commit(), self.get_mut(raft, to));
         if let Some(matched) = raft.matched_by(to) {
-            follower.lag.on_heartbeat(matched, commit.index, now);
+            follower.lag.on_heartbeat(matched, due, now);
         }
         follower.resumed_at = None;
-        (follower.heartbeat_at, follower.urgent, follower.commits) = (now, false, [follower.commits[1], commit.index]);
-        raft.say(to, Body::Heartbeat { commit, trimmed: raft.trimmed() });
+        (follower.heartbeat_at, follower.urgent, follower.commits) = (now, false, [follower.commits[1], due]);
+        raft.say(to, Body::Heartbeat { commit: raft.commit(), trimmed: raft.trimmed() });
     }
 
     pub fn tick(&mut self, raft: &mut Consensus, around: &impl Surroundings) {
@@ -175,7 +176,7 @@ impl Followers {
             raft.probe_afresh(replica);
             let follower = self.get_mut(raft, replica);
             (follower.held_ack, follower.applied, follower.urgent) = (LogIndex(0), LogIndex(0), true);
-            follower.lag = Lag::behind(raft.committed());
+            follower.lag = Lag::behind(raft.synced_commit());
         }
     }
 
@@ -211,9 +212,14 @@ impl Followers {
         }
     }
 
-    /// Whether the others make a majority that has an entry which the leader's own disk lacks.
-    pub fn outrun_leader(&self, raft: &Consensus) -> bool {
-        raft.range().has_quorum(|node| self.get(raft, node).is_some_and(|it| it.held_ack > raft.persisted()))
+    /// Whether another member has acknowledged this entry.
+    pub fn has_acknowledged(&self, raft: &Consensus, node: NodeId, index: LogIndex) -> bool {
+        self.get(raft, node).is_some_and(|follower| follower.held_ack >= index)
+    }
+
+    /// Whether the others make a majority that has this entry.
+    pub fn have_majority(&self, raft: &Consensus, index: LogIndex) -> bool {
+        raft.range().has_quorum(|node| node != raft.node() && self.has_acknowledged(raft, node, index))
     }
 
     /// The leader's own disk has more entries now.

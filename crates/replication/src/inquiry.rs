@@ -21,6 +21,8 @@ pub struct Inquiry {
     gone: BTreeSet<ReplicaId>,
     /// No node knows of anything later than `range`.
     is_unopposed: bool,
+    /// It began once all had answered the round before.
+    is_repeat: bool,
     /// Ticks. The first names the round, so that replies to earlier ones don't count.
     began: u64,
     ask_at: u64,
@@ -30,7 +32,7 @@ impl Inquiry {
     /// It first asks once `delay_ticks` have passed.
     pub fn new(me: ReplicaId, range: Descriptor, now: u64, delay_ticks: u64) -> Self {
         let (replies, gone) = Default::default();
-        Self { me, range, replies, gone, is_unopposed: false, began: now, ask_at: now + delay_ticks }
+        Self { me, range, replies, gone, is_unopposed: false, is_repeat: false, began: now, ask_at: now + delay_ticks }
     }
 
     fn round(&self, around: &impl Surroundings) -> Unique {
@@ -79,9 +81,17 @@ impl Inquiry {
 
     /// No answer so far counts, nor one that is on its way.
     pub fn begin_new_round(&mut self) {
-        (self.replies, self.gone, self.is_unopposed) = Default::default();
+        (self.replies, self.gone, self.is_unopposed, self.is_repeat) = Default::default();
         // Beyond any tick, so that no other inquiry has this round.
         self.began += 1 << 48;
+    }
+
+    /// For a round that all have answered. It asks them again at once, unless this was the second time.
+    pub fn repeat_once(&mut self) {
+        if !self.is_repeat {
+            self.begin_new_round();
+            (self.is_repeat, self.ask_at) = (true, 0);
+        }
     }
 
     pub fn has_heard(&self, member: ReplicaId) -> bool {

@@ -5,7 +5,7 @@
 //!
 //! - **Quiet.** Raft is never ticked. Nodes watch each other, and a group acts only when it has work, or its
 //!   leader's node has gone.
-//! - **Ordering.** A message leaves only once what it claims is synced, and a leader commits nothing that its own
+//! - **Ordering.** A message leaves only once what it claims is synced, and a replica applies nothing that its own
 //!   disk lacks.
 //! - **Doubt.** A replica whose disk may be old or empty takes no part until the other voters have told it what it
 //!   may have forgotten.
@@ -76,7 +76,7 @@ pub trait Surroundings {
     fn is_excused(&self, _: NodeId) -> bool {
         false
     }
-    /// Whether placement moves the replicas that it can't keep up with, so that writes need not wait for it.
+    /// Whether writes need not wait for it: its disk is busy catching up, or placement moves the replicas that it can't keep up with.
     fn is_outpaced(&self, _: NodeId) -> bool {
         false
     }

@@ -212,7 +212,20 @@ impl Trust {
     }
 
     /// Asks those that have not replied, or ends the inquiry. Returns the new floor, if that has set one.
-    pub fn inquire(&mut self, raft: &mut Consensus, around: &impl Surroundings) -> Option<Position> {
+    pub fn inquire(
+        &mut self,
+        raft: &mut Consensus,
+        has_unreadable: bool,
+        around: &impl Surroundings,
+    ) -> Option<Position> {
+        // n2 has acknowledged an entry, and asks n3, which then gets it. n1 commits it unsynced, crashes, and answers without it.
+        // No fence takes that acknowledgement back. But n1 has stopped leading before it answers so, and n3 is asked after that.
+        if let State::Reviewing(inquiry) = &mut self.state
+            && has_unreadable
+            && inquiry.awaited().is_empty()
+        {
+            inquiry.repeat_once();
+        }
         let is_answered = |inquiry: &Inquiry| {
             let may_lack_commits = self.may_have_gap(raft, around) && inquiry.has_majority_of_gaps();
             inquiry.awaited().is_empty() && !may_lack_commits && !self.awaits_all_nodes()

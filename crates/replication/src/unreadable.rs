@@ -1,7 +1,7 @@
 //! The rule for an entry whose value is damaged before it is known to be committed.
 //!
 //! A replica can't hand such an entry on, so nobody is made to wait for it. It asks the other members for the ends of
-//! their logs. What only this replica has was never committed, so it then gives way: it votes for a candidate that has
+//! their logs, twice over. What only this replica has was never committed, so it then gives way: it votes for a candidate that has
 //! the best of those logs, and all that comes before the entry. Once one of them has all of that, and none has the
 //! entry, it also stands no more, until a new leader has overwritten it.
 

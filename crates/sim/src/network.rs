@@ -168,6 +168,7 @@ impl Cluster {
     pub(crate) fn send(&mut self, from: Life, to: usize, message: Message, addressed: bool) {
         let delicate = match &message {
             Message::PassOn { .. } => Some("node: a call passed on"),
+            Message::Call { op: Op::Fate(sought), .. } if sought.commit.is_some() => Some("range: commit unsynced"),
             Message::Call { op: Op::Freeze { .. }, .. } => Some("range: asked to freeze"),
             Message::Call { op: Op::OpenSource { range, since: Some(basis), .. }, .. } if basis.range != *range => {
                 Some("range: copy, after a missed split")

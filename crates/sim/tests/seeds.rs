@@ -16,6 +16,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "range: copy, for lack of a log",
         "disk: write into dead blocks",
         "range: a voter suspended",
+        "range: commit unsynced",
         "range: copy of the changed keys only",
         "disk: checkpoint",
         "disk: header beside its blobs",

@@ -361,6 +361,9 @@ pub struct Sought {
     /// The leader's run, and a [tick](crate::Vitals::tick) that it had reached before the attempt was made.
     #[n(4)]
     pub after_tick: Option<Unique>,
+    /// Its entry, if the leader has committed that. From format 7.
+    #[n(5)]
+    pub commit: Option<Position>,
 }
 
 /// What one node knows of an attempt.

@@ -7,7 +7,10 @@ impl Disk {
     /// What a copy of it has. That has to reboot before it acts.
     pub fn copy(&self) -> Self {
         let (previous, review, unreadable, relay, feat) = Default::default();
-        Self { role: Role::Follower, is_old: true, previous, review, unreadable, relay, feat, ..self.clone() }
+        let mut copy =
+            Self { role: Role::Follower, is_old: true, previous, review, unreadable, relay, feat, ..self.clone() };
+        copy.drop_tail();
+        copy
     }
 
     pub fn awaits_judges(&self, bounds: &Bounds) -> bool {

@@ -1,14 +1,15 @@
-//! What one disk knows, and what it does with a message. Every step is durable at once.
+//! What one disk knows, and what it does with a message. Every step is durable at once, but for a leader's [`tail`].
 
 mod judges;
 mod raft;
 mod relay;
+mod tail;
 mod trust;
 mod unreadable;
 mod witness;
 
 use crate::{
-    Bounds,
+    Bounds, Flaw,
     members::{Members, REPLICAS, Set, each, only},
 };
 use relay::Relay;
@@ -113,6 +114,7 @@ pub enum Feat {
     LoweredFloor,
     TookRelay,
     GaveWay,
+    CommittedUnsynced,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -147,6 +149,8 @@ pub struct Disk {
     unreadable: Option<Unreadable>,
     /// Entries whose values it is reading, to hand them on.
     relay: Option<Relay>,
+    /// While its disk stalls, how many entries that has.
+    stalled_at: Option<usize>,
 }
 
 fn changes(log: &[(u8, Entry)]) -> u8 {
@@ -179,6 +183,7 @@ impl Disk {
             review: None,
             unreadable: None,
             relay: None,
+            stalled_at: None,
         }
     }
 
@@ -264,6 +269,7 @@ impl Disk {
     }
 
     pub fn stand(&mut self, bounds: &Bounds) {
+        self.sync(bounds);
         (self.term, self.has_voted, self.role) = (self.term + 1, true, Role::Candidate { votes: only(self.replica) });
         if self.members(bounds).has_quorum(only(self.replica)) {
             self.raft(self.replica, self.term, &Body::Voted, bounds);
@@ -309,7 +315,14 @@ impl Disk {
     /// Returns the reply.
     pub fn receive(&mut self, message: &Message, bounds: &Bounds) -> Option<Message> {
         let (from, me) = (message.from, self.replica);
-        self.learn(&message.incarnations, bounds);
+        let is_ack = matches!(message.body, Body::Appended(_));
+        if !is_ack || bounds.flaw != Some(Flaw::AckWithoutFence) {
+            self.learn(&message.incarnations, bounds);
+        }
+        // An answer waits for the sync of all that came before it.
+        if !is_ack && !matches!(message.body, Body::Voted | Body::Refused) {
+            self.sync(bounds);
+        }
         if self.role == Role::Ended {
             return None;
         }

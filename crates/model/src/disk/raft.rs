@@ -57,13 +57,19 @@ impl Disk {
         }
     }
 
-    fn advance_commit(&mut self, matched: [u8; REPLICAS], bounds: &Bounds) {
+    pub(super) fn advance_commit(&mut self, matched: [u8; REPLICAS], bounds: &Bounds) {
         let is_committed = |disk: &Self, length: usize| {
-            let holders = those(|replica| replica == disk.replica || matched[replica] as usize >= length);
-            disk.position(length).0 == disk.term && disk.members(bounds).has_quorum(holders)
+            let is_synced = length <= disk.synced();
+            let holders = those(|it| if it == disk.replica { is_synced } else { matched[it] as usize >= length });
+            disk.position(length).0 == disk.term
+                && disk.members(bounds).has_quorum(holders)
+                && (is_synced || disk.may_commit_unsynced(length))
         };
         while let Some(length) = (self.commit + 1..=self.log.len()).rfind(|&length| is_committed(self, length)) {
             self.commit = length;
+            if length > self.synced() {
+                self.feat = Some(Feat::CommittedUnsynced);
+            }
         }
         if !self.members(bounds).votes(self.replica) {
             self.role = Role::Follower;

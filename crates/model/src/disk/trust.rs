@@ -6,6 +6,9 @@ use crate::{
     members::{REPLICAS, Set, only, those},
 };
 
+/// What a review's second round adds to the number of its first.
+const SECOND_ROUND: u8 = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Reply {
     term: u8,
@@ -96,6 +99,7 @@ impl Disk {
         let parked = if let Role::InDoubt { parked, .. } = self.role { parked } else { None };
         // Without rollbacks no judge has anything to say, and this would only multiply the states.
         self.awaits_judges |= bounds.rollbacks > 0;
+        self.drop_tail();
         self.epoch = epoch;
         self.role = Role::Follower;
         self.previous = Default::default();
@@ -119,6 +123,7 @@ impl Disk {
 
     /// Damage to its journal leaves only this many entries. It has to reboot next.
     pub fn lose(&mut self, kept: usize) {
+        self.drop_tail();
         self.log.truncate(kept);
         self.commit = self.commit.min(kept);
         self.has_gap = true;
@@ -140,6 +145,7 @@ impl Disk {
     }
 
     pub fn park(&mut self, trustee: usize, bounds: &Bounds) {
+        self.sync(bounds);
         self.doubt(None, bounds);
         let may_stand_in = |&other: &usize| {
             other != trustee && other != self.replica && self.members(bounds).may_vouch(self.replica, other)
@@ -214,6 +220,12 @@ impl Disk {
         if awaited == 0 {
             if self.may_have_gap(bounds) && members.has_quorum(gaps) && bounds.flaw != Some(Flaw::IgnoreGaps) {
                 self.feat = Some(Feat::HeldByGaps);
+                return;
+            }
+            // Without tails, a second round would only multiply the states.
+            let asks_twice = self.unreadable.is_some() && bounds.tails > 0 && bounds.flaw != Some(Flaw::AskOnce);
+            if let Some(review) = self.review.as_mut().filter(|review| asks_twice && review.round < SECOND_ROUND) {
+                (review.round, review.replies) = (review.round + SECOND_ROUND, Default::default());
                 return;
             }
             self.feat = (unheard != 0).then_some(Feat::ClearedWithoutNonVoter);

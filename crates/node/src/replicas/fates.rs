@@ -3,9 +3,10 @@
 //! Invariant: an attempt is called void only if this node has applied every entry that could be it, and has forgotten none
 //! that could. No clock is involved.
 
-use super::{Replica, Replicas, latest::Latest, watchers::Fate};
+use super::{Replica, Replicas, latest::Latest, settle, watchers::Fate};
 use crate::env::Env;
 use oncekv_replication::Surroundings;
+use oncekv_storage::Result;
 use oncekv_types::{BootId, Outcome, Position, Unique};
 use oncekv_wire::{Sought, Verdict};
 use rustc_hash::FxHashMap;
@@ -85,6 +86,15 @@ pub fn verdict(replicas: &mut Replicas, sought @ Sought { range, term, version, 
     }
     let saw_all = replica.watchers.seen.is_some_and(|seen| seen.began_before(&sought));
     if saw_all && !replicas.fates.may_have_forgotten(version) { Verdict::Void } else { Verdict::Unknown }
+}
+
+/// The same, once it has applied what the asker knows to be committed.
+pub fn latest_verdict(replicas: &mut Replicas, env: &mut Env, sought: Sought) -> Result<Verdict> {
+    let replica = replicas.get_mut(sought.range).filter(|replica| replica.standing().takes_entries());
+    if replica.zip(sought.commit).is_some_and(|(replica, commit)| replica.group.learn_commit(commit)) {
+        settle::settle(replicas, env, sought.range)?;
+    }
+    Ok(verdict(replicas, sought))
 }
 
 #[cfg(test)]

@@ -41,6 +41,7 @@ mod missed;
 pub mod moves;
 pub mod open;
 pub mod other_logs;
+pub mod outrun;
 pub mod presence;
 mod rebase;
 pub mod receipts;

@@ -75,6 +75,8 @@ pub struct Replica {
     pub(super) missed: MissedBytes,
     pub(super) decoded: Decoded,
     pub(super) meter: Meter,
+    /// Since when its followers have been [ahead](super::outrun) of this disk.
+    pub(super) outrun_since: Option<Moment>,
     pub(super) recent: Recent,
     /// They change only with an entry, a copy or a split, each of which also has the next checkpoint save it.
     pub(super) stamps: Stamps,
@@ -129,6 +131,7 @@ impl Replica {
             missed: MissedBytes::default(),
             decoded: Decoded::default(),
             meter: Meter::default(),
+            outrun_since: None,
             recent: Recent::default(),
             stamps: Stamps::default(),
             unapplied: Default::default(),

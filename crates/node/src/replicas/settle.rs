@@ -1,7 +1,7 @@
 //! Carries a group's work to the log, the index and the network.
 
 use super::{
-    apply, intents, repeats,
+    apply, intents, outrun, repeats,
     replica::Replica,
     table::{Notice, Replicas},
     watchers::Fate,
@@ -147,6 +147,7 @@ pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
     }
     apply::apply_committed(replicas, env, range)?;
     persist(replicas, env, range, VecDeque::new());
+    outrun::note(replicas, env, range);
     let replica = replicas.at(range);
     replica.coming_locks.forget_applied(if replica.group.is_leader() {
         replica.group.applied().index

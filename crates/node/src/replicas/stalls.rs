@@ -1,7 +1,7 @@
 //! Hands over what this node leads as soon as its disk stalls, while other disks work.
 //!
-//! A commit needs the leader's own disk, and the others take over by themselves only after 1.5 s. The leader then can't
-//! apply the writes that were under way, so it [asks](super::fates) how they ended.
+//! Only [some writes](super::outrun) commit without the leader's disk, and the others take over by themselves only after 1.5 s.
+//! The leader then can't apply the writes that were under way, so it [asks](super::fates) how they ended.
 
 use super::{steer, table::Replicas};
 use crate::{TICK, env::Env};

@@ -11,6 +11,7 @@ use super::{
     fates::Fates,
     holds::Holds,
     leftovers::Leftovers,
+    outrun::Outrun,
     replica::{Phase, Replica},
     settle,
     standing::Title,
@@ -76,6 +77,7 @@ pub struct ToCheck {
 pub struct Replicas {
     pub(super) custody: Custody,
     pub holds: Holds,
+    pub outrun: Outrun,
     pub(super) leftovers: Leftovers,
     pub(super) absent: Absent,
     pub(super) fates: Fates,
@@ -108,6 +110,7 @@ impl Replicas {
         Self {
             custody,
             holds: Holds::default(),
+            outrun: Outrun::default(),
             may_retain: false,
             leftovers: Leftovers::default(),
             absent: Absent::default(),

@@ -134,7 +134,7 @@ impl Services {
             }
             Op::ReadState(_) | Op::ReadStates(_) | Op::Withdraw(_) | Op::Backlogged => unreachable!("it needs no task"),
             Op::Fate(sought) | Op::Bar(sought, _) => {
-                Ok(Reply::Verdict(self.cx.with(|replicas, _| fates::verdict(replicas, sought))))
+                Ok(Reply::Verdict(self.cx.with(|replicas, env| fates::latest_verdict(replicas, env, sought))?))
             }
             Op::LaterRoutes(ranges) => Ok(recovery::later_routes(&self.cx, &ranges).await),
             Op::Locate(key) => Err(self.router.answer_locate(&key).await),
@@ -142,7 +142,10 @@ impl Services {
                 wanted.first().into_iter().for_each(|(key, _)| self.snapshots.keep(from, key));
                 Box::pin(self.repair.lend(wanted)).await
             }
-            Op::Leads(span) => Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span)))),
+            Op::Leads(span) => {
+                crate::reads::await_own_disk(&self.cx, &span).await?;
+                Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span))))
+            }
             Op::OpenPart { span, hold_us } => {
                 Box::pin(self.parts.open_held(&span, Duration::from_micros(hold_us))).await
             }

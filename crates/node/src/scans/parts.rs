@@ -151,6 +151,7 @@ impl Parts {
 
     /// A snapshot of all that this node leads within the span. Those ranges are held until it is confirmed.
     pub async fn open_held(&self, span: &Span, at_most: Duration) -> Served<Reply> {
+        reads::await_own_disk(&self.cx, span).await?;
         let (id, spans, stamps) = self.cx.with(|replicas, env| {
             let claims = claims::claims(replicas, env, span);
             let (spans, ranges) = (claims::spans(&claims), Vec::from_iter(claims.iter().map(|claim| claim.range)));

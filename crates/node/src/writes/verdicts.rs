@@ -1,16 +1,16 @@
-//! Asks a range's members what became of an attempt, when its leader can't say.
+//! Asks a range's members what became of an attempt, when its leader can't say, or has to wait for its disk.
 
 use super::lead::Attempt;
 use crate::{
     TICK,
     cx::Cx,
     env::Env,
-    replicas::Replicas,
-    task::{Fail, Served},
+    replicas::{Replicas, outrun::Elsewhere},
+    task::{Fail, Served, survive},
 };
 use futures_util::{
-    StreamExt, TryFutureExt,
-    future::{BoxFuture, Either, select},
+    FutureExt, StreamExt, TryFutureExt,
+    future::{BoxFuture, Either, OptionFuture, pending, select},
     stream::FuturesUnordered,
 };
 use oncekv_replication::Surroundings;
@@ -35,7 +35,7 @@ pub async fn settle(
     let (range, key) = (attempt.range, attempt.write.key.clone());
     let after = cx.with(|replicas, _| replicas.get(range).map(|replica| replica.group().applied().index));
     let after_tick = cx.env(|env| env.peers.tick_heard_after(leader, 0));
-    let sought = Sought { range, term: attempt.term, version: attempt.version, after, after_tick };
+    let sought = Sought { range, term: attempt.term, version: attempt.version, after, after_tick, commit: None };
     let is_passed_on = cx.env(|env| env.first_hop(leader) != leader);
     let bar = attempt.expiry.filter(|_| is_passed_on).map(|expiry| (leader, expiry));
     let ask = || Box::pin(ask_members(cx, &key, sought, bar, deadline));
@@ -48,7 +48,19 @@ pub async fn settle(
         ask().await
     };
     let is_able = || cx.env(|env| env.peers.is_able(env.first_hop(leader)));
-    match select(make(attempt), pin!(verdict)).await {
+    let elsewhere = cx.with(|replicas, env| (leader == env.id).then(|| replicas.outrun.watch(sought.version)));
+    let early = async {
+        if let Some(Ok(elsewhere)) = OptionFuture::from(elsewhere).await
+            && let Some(outcome) = Box::pin(ask_holder(cx, sought, elsewhere)).await?
+        {
+            return Ok(outcome);
+        }
+        pending().await
+    };
+    let (verdict, early) = (pin!(verdict), pin!(early));
+    let first = select(make(attempt), select(verdict, early).map(|first| first.factor_first().0)).await;
+    cx.with(|replicas, _| replicas.outrun.unwatch(sought.version));
+    match first {
         Either::Left((Err(Fail::Lost), _)) => ask().await,
         // A sound leader that says so may not have proposed it at all, and then no member would ever know.
         Either::Left((Err(Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), _)) if is_troubled() => ask().await,
@@ -60,6 +72,11 @@ pub async fn settle(
             verdict
         }
     }
+}
+
+async fn ask_holder(cx: &Cx, sought: Sought, Elsewhere { commit, holder }: Elsewhere) -> Served<Option<Outcome>> {
+    let answer = survive(cx.call(holder, Op::Fate(Sought { commit: Some(commit), ..sought }), cx.now() + ROUND).await)?;
+    Ok(if let Some(Reply::Verdict(Verdict::Written(outcome))) = answer { Some(outcome) } else { None })
 }
 
 fn answers(env: &Env, node: NodeId) -> bool {

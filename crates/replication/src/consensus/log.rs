@@ -24,6 +24,11 @@ impl Consensus {
         LogIndex(self.raft.raft_log.persisted)
     }
 
+    /// The last entry that is both committed and synced.
+    pub fn synced_commit(&self) -> LogIndex {
+        self.committed().min(self.persisted())
+    }
+
     pub fn last(&self) -> Position {
         Position { term: Term(self.raft.raft_log.last_term()), index: LogIndex(self.raft.raft_log.last_index()) }
     }
@@ -93,7 +98,7 @@ impl Consensus {
 
     /// The next entry that is both committed and synced. From then on it counts as applied.
     pub fn take_committed(&mut self) -> Option<(Position, Bytes)> {
-        if self.applied.index >= self.committed().min(self.persisted()) {
+        if self.applied.index >= self.synced_commit() {
             return None;
         }
         let (position, command) = self.entry(self.applied.index.next()).expect("a synced entry is in memory");

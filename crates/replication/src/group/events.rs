@@ -273,7 +273,8 @@ impl Group {
     }
 
     fn inquire(&mut self, around: &impl Surroundings) {
-        if let Some(floor) = self.trust.inquire(&mut self.raft, around) {
+        let has_unreadable = self.unreadable.entry(&self.raft).is_some();
+        if let Some(floor) = self.trust.inquire(&mut self.raft, has_unreadable, around) {
             self.unreadable.note_best_elsewhere(floor, &self.raft);
         }
     }
@@ -353,7 +354,7 @@ impl Group {
         let can_follow = self.learn_commit(trimmed) && self.whole;
         let lacks = (!self.learn_commit(commit)).then_some(commit.index);
         let state = if can_follow { self.own_state() } else { FollowerState::CatchingUp };
-        let applied = if can_follow { self.committed().min(self.raft.persisted()) } else { LogIndex(0) };
+        let applied = if can_follow { self.raft.synced_commit() } else { LogIndex(0) };
         let commit = self.known_commit().max(self.snapshot);
         self.raft.say(leader, Body::HeartbeatReply { state, applied, lacks, commit });
         if can_follow { Received::Done } else { Received::MustCopy }

@@ -16,8 +16,8 @@ impl Group {
             assert!(!self.is_in_doubt(), "it leads or stands while in doubt: {self:?}");
             assert!(self.whole, "it leads or stands although it is not whole: {self:?}");
         }
-        if self.is_leader() {
-            assert!(self.committed() <= self.raft.persisted(), "it has committed what its disk lacks: {self:?}");
+        if self.has_unsynced_commits() {
+            assert!(self.applied().term == self.term(), "it has committed an inherited entry unsynced: {self:?}");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod events;
 mod invariants;
+mod unsynced;
 
 use crate::{
     Ballot, Durable, Surroundings, consensus::Consensus, election::Election, fence::Fence, followers::Followers,
@@ -550,7 +551,7 @@ impl Group {
 
     /// Whether the others make a majority that has an entry which its own disk lacks.
     pub fn is_outrun(&self) -> bool {
-        self.committed() > self.raft.persisted() || (self.is_leader() && self.followers.outrun_leader(&self.raft))
+        self.committed() > self.persisted() || self.could_commit_unsynced()
     }
 
     /// Repeats the last step of a hand-over, sooner than the next tick would.

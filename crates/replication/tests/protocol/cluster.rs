@@ -100,7 +100,7 @@ impl Cluster {
             ["heal"] => {
                 for node in self.nodes.values_mut() {
                     node.is_cut = false;
-                    node.jammed_to = None;
+                    (node.jammed_to, node.severed_from) = (None, None);
                 }
             }
             ["excuse", node] => self.excused.push(id(node)),
@@ -132,6 +132,15 @@ impl Cluster {
             ("spoil", []) => node.spoiled = node.group.as_ref().map(Group::last),
             ("slow" | "fast", []) => node.is_slow = verb == "slow",
             ("jam", &[to]) => node.jammed_to = Some(to),
+            ("unjam", []) => node.unjam(),
+            ("sever", &[from]) => node.severed_from = Some(from),
+            ("outrun", []) => {
+                let group = self.group(id);
+                group.commit_unsynced(|_, _| true);
+                let commit = group.position(group.committed()).expect("the log holds it");
+                self.output.push(format!("n{id} has committed up to {}", show::position(commit)));
+            }
+            ("unreadable", []) => node.group.iter_mut().for_each(|group| group.note_unreadable(group.last().index)),
             ("cut", []) => node.is_cut = true,
             ("stall" | "sync", []) => node.is_stalled = verb == "stall",
             ("save", []) => node.image = Some((node.disk.clone(), node.epoch)),
@@ -147,7 +156,8 @@ impl Cluster {
                 };
                 node.disk.has_lost_records |= verb == "lose";
                 node.start(id);
-                self.nodes.values_mut().flat_map(|node| &mut node.group).for_each(|group| group.on_restart(id));
+                let linked = self.nodes.values_mut().filter(|node| node.severed_from != Some(id));
+                linked.flat_map(|node| &mut node.group).for_each(|group| group.on_restart(id));
             }
             _ => panic!("no such command: {verb} with {} more nodes", others.len()),
         }
@@ -158,7 +168,8 @@ impl Cluster {
     }
 
     fn reaches(&self, from: NodeId, to: NodeId) -> bool {
-        from == to || (self.nodes[&to].is_running && !self.nodes[&from].is_cut && !self.nodes[&to].is_cut)
+        let is_linked = |one, other| !self.nodes[&one].is_cut && self.nodes[&one].severed_from != Some(other);
+        from == to || (self.nodes[&to].is_running && is_linked(from, to) && is_linked(to, from))
     }
 
     fn view(&self, id: NodeId) -> View {

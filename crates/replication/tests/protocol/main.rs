@@ -15,6 +15,10 @@
 //! | `spoil N` | It can't relay the value of its last entry |
 //! | `slow N`, `fast N` | Its relays wait for their values; go on |
 //! | `jam N M` | Entries and heartbeats from N don't reach M, until `heal` |
+//! | `unjam N` | They do, late |
+//! | `sever N M` | Nothing passes between those two, until `heal` |
+//! | `outrun N` | The leader commits what its followers alone have synced |
+//! | `unreadable N` | It finds the value of its last entry damaged |
 //! | `lose N` | As `roll-back`, and it knows that it has lost records |
 //! | `save N` | Keeps an image of its disk |
 //! | `wipe N`, `roll-back N` | Starts it empty; on that image |
@@ -56,6 +60,9 @@ macro_rules! transcripts {
 
 transcripts![
     sync_before_send,
+    unsynced_commit,
+    unsynced_commit_fenced,
+    unsynced_commit_damaged,
     failover,
     cut_off_leader,
     no_commit,

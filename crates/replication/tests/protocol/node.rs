@@ -24,6 +24,8 @@ pub struct Node {
     pub is_slow: bool,
     /// The node that its entries and heartbeats don't reach.
     pub jammed_to: Option<NodeId>,
+    /// The node that it has no link with.
+    pub severed_from: Option<NodeId>,
     /// The entry whose value is damaged.
     pub spoiled: Option<Position>,
     pub boot: u64,
@@ -34,6 +36,9 @@ pub struct Node {
     pub group: Option<Group>,
     pub silent_ticks: u64,
     relays: Vec<(NodeId, GroupMessage)>,
+    /// What a jam has kept back, and what of that now goes on.
+    jammed: Vec<(NodeId, GroupMessage)>,
+    unjammed: Vec<(NodeId, GroupMessage)>,
     unsynced: Vec<Durable>,
     written: Lsn,
     synced: Lsn,
@@ -129,8 +134,15 @@ impl Node {
             }
             messages.push((to, relay));
         }
-        messages.retain(|(to, message)| self.jammed_to != Some(*to) || !message.body.is_ordered());
+        let is_jammed =
+            |(to, message): &mut (_, GroupMessage)| self.jammed_to == Some(*to) && message.body.is_ordered();
+        self.jammed.extend(messages.extract_if(.., is_jammed));
+        messages.append(&mut self.unjammed);
         messages
+    }
+
+    pub fn unjam(&mut self) {
+        (self.jammed_to, self.unjammed) = (None, std::mem::take(&mut self.jammed));
     }
 }
 

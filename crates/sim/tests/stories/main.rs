@@ -51,6 +51,7 @@ mod staging;
 mod stand_ins;
 mod tombstones;
 mod two_histories;
+mod unsynced_commits;
 mod upgrades;
 mod versions;
 mod vouching;

@@ -9,7 +9,7 @@ use oncekv_wire::{Message, Op};
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 const KEYS: usize = 96;
-const PAGE: PageSize = PageSize { entries: 4, values: true, room_bytes: u32::MAX };
+pub const PAGE: PageSize = PageSize { entries: 4, values: true, room_bytes: u32::MAX };
 
 /// On five nodes that all lead some of a dozen ranges or more, which then stay as they are.
 fn tell_on_many_ranges(story: impl Fn(&mut Cluster)) {
@@ -25,7 +25,7 @@ fn tell_on_many_ranges(story: impl Fn(&mut Cluster)) {
     });
 }
 
-fn everything() -> Scan {
+pub fn everything() -> Scan {
     Scan::of(Span::prefix(Key::new(Space::User, "")))
 }
 

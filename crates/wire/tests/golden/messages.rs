@@ -140,9 +140,16 @@ fn calls() {
         Op::ListUnlisted { span: span(), from: "a".into() },
         Op::ListUnapplied { range, after: LogIndex(generation.0) },
         Op::ListRemainingRows { span: span(), from: "from".into(), kind: None },
-        Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)), after_tick: None }),
+        Op::Fate(Sought {
+            range,
+            term: Term(4),
+            version: id,
+            after: Some(LogIndex(5)),
+            after_tick: None,
+            commit: None,
+        }),
         Op::Bar(
-            Sought { range, term: Term(4), version: id, after: None, after_tick: None },
+            Sought { range, term: Term(4), version: id, after: None, after_tick: None, commit: None },
             oncekv_types::ClusterTime(5),
         ),
         Op::StoreForgotten([oncekv_types::FolderId(7)].into()),
@@ -515,7 +522,15 @@ fn the_time_by_which_things_expire() {
 fn an_attempt_that_is_dated_by_its_leaders_ticks() {
     let (mut golden, id) = (Golden::default(), UNIQUE);
     golden.record(Vitals { tick: Some(2), ..Vitals::default() });
-    let sought = Sought { range: RangeId(3), term: Term(4), version: id, after: None, after_tick: Some(id) };
+    let sought =
+        Sought { range: RangeId(3), term: Term(4), version: id, after: None, after_tick: Some(id), commit: None };
     golden.record(sought);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn an_attempt_that_its_leader_has_committed_unsynced() {
+    let (mut golden, commit) = (Golden::default(), Some(Position { term: Term(4), index: LogIndex(6) }));
+    golden.record(Sought { range: RangeId(3), term: Term(4), version: UNIQUE, after: None, after_tick: None, commit });
     insta::assert_snapshot!(golden);
 }

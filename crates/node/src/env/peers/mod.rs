@@ -144,7 +144,7 @@ impl Surroundings for Peers {
     }
 
     fn is_outpaced(&self, node: NodeId) -> bool {
-        self.outpaced.contains(&node)
+        self.outpaced.contains(&node) || self.vitals(node).is_some_and(|vitals| vitals.is_behind)
     }
 
     fn may_yet_prove_old(&self, node: NodeId) -> bool {

@@ -6,7 +6,15 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 81] = [
+pub const BUGS: [Bug; 82] = [
+    Bug {
+        name: "unsynced-leader-counts-itself",
+        edit: (
+            "crates/replication/src/followers.rs",
+            "node != raft.node() && self.has_acknowledged(",
+            "node == raft.node() || self.has_acknowledged(",
+        ),
+    },
     Bug {
         name: "away-drive-counts-as-whole",
         edit: (
