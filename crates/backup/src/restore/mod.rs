@@ -205,7 +205,13 @@ impl Options {
         );
         let jobs = self.jobs.map_or((status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS), NonZeroUsize::get);
         let (omissions, meter) = Default::default();
-        Ok((Job { options: self, client, chain, names, format, site, has_versions, jobs, omissions, meter }, copy_of))
+        let job = Job { options: self, client, chain, names, format, site, has_versions, jobs, omissions, meter };
+        // A node of release 0.6.0 would drop them, and say nothing. No later restore changes a bucket that exists.
+        ensure!(
+            format >= Format::SEVENTH || self.partial || !job.registries().is_some_and(settings::has_policies),
+            "its buckets' policies need a cluster that has run `finish-upgrade`; --partial leaves them out"
+        );
+        Ok((job, copy_of))
     }
 }
 
