@@ -44,7 +44,8 @@ emptying a trash folder would make no room on a full node. For the same reason a
   Only the very version that was moved gets the new name.
 - It was to replace the item under the new name, as the move had. That item may itself have been moved away, and be the last copy. It now takes only a free name.
 - An intent on the new name counted as the value's arrival. But [its decision may be gone](bugs/recover-drops-a-retained-value-of-an-open-move.md), as in seed 8880.
-- A value was to be retained by the time its new name's range is forced. But the move may apply only when the old name's range is forced, later, as in seed 7700828. The value then gets its old name.
+- A value was to be retained by the time its new name's range is forced. But the move may apply only when the old name's range is forced, later, as in seed 7700828. So [the logs are applied first](bugs/recover-forces-a-move-s-target-before-its-source.md).
+- A free new name was taken to stay free until its range is forced. But [another retained value, or a put in that range's log, may take it](bugs/recover-leaves-two-values-for-one-name.md).
 
 ## What it costs
 

@@ -4,14 +4,16 @@
 
 **Cause.** The node read the rules afresh, to find the copies.
 
-**Fix.** If it can't, it goes by the latest that any node in reach has. No copy begins or ends while the system range is down.
+| Fix, for when it can't | Why not, or why |
+|---|---|
+| Go by the node's own copy | A node that alone was cut off from the system range missed a restore that began, and its backup could have only some of that |
+| Go by the latest that any node in reach has | So could one after a further fault: the leaders that took the rows had gone, or all nodes had restarted |
+| Refuse unless half of the table's vouchers answer | It stops the backup of a plain prefix after such a restart |
+| Each range gives its noted serial with the cut, and the answer about seals names its own | Sound, but each kind of cut and each reader has to carry it |
+| **Ask the prefix's ranges** | Chosen: `Request::Copies`. Each leader confirms a read, and answers only if its rules have every change that its range has noted. The latest counts |
 
-It first went by its own alone. A node that alone was cut off from the system range then missed a restore that began, and its backup could have only some of that.
-But a leader takes a copy's rows only once it has the rules with the lock, and the backup reaches the prefix's leaders.
+A range notes a lock before it takes any of the copy's rows. So the answer after a cut has each copy whose rows that cut has met, or the raised number of its promotion. After a restart a leader's saved rules stand in,
+as they do for writes. One that has none refuses, and so does the backup. It costs a call for each range of the prefix, and only while the system range is out of reach.
 
-**Left.** It takes a further fault during the install: no node that answers within a second has the lock. Either the leaders that took the rows have gone and the others are cut off too,
-or all have restarted while the system range is down. A refusal unless half of the table's vouchers answer would close the first, but stop the backup of a plain prefix in the second.
-The full fix is for each range to give its noted serial of the rules with the cut, and for the answer about seals to name the serial that it went by. A cut with a later one would not count.
-The rules that a node has saved would then have to stand in after a restart, as they do for writes.
-
-**Tests.** `a_backup_learns_that_no_copy_is_installing_while_the_system_range_is_down`, `a_backup_learns_of_a_new_copy_through_a_node_that_alone_is_cut_off_from_the_system_range`.
+**Tests.** `a_backup_learns_that_no_copy_is_installing_while_the_system_range_is_down`, `a_backup_learns_of_a_new_copy_through_a_node_that_alone_is_cut_off_from_the_system_range`,
+`a_backup_learns_of_a_copy_though_all_nodes_have_restarted_while_the_system_range_is_down`.

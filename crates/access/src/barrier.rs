@@ -21,6 +21,15 @@ pub(crate) async fn pass_ranges(
     span: Span,
     step: impl Fn(Span) -> Request + Copy,
 ) -> Result<(), Error> {
+    ask_ranges(service, span, step).await.map(drop)
+}
+
+/// The same, with their answers in any order.
+pub(crate) async fn ask_ranges(
+    service: &dyn Service,
+    span: Span,
+    step: impl Fn(Span) -> Request + Copy,
+) -> Result<Vec<Response>, Error> {
     let Ok(Response::Routes { routes, .. }) = service.call(Request::Routes(span.clone())).await else {
         return Err(Error::OutcomeUnknown);
     };
@@ -28,17 +37,21 @@ pub(crate) async fn pass_ranges(
     let starts = routes.into_iter().map(|route| route.range.span.start).filter(|start| span.contains(start));
     let bounds = Vec::from_iter(BTreeSet::from_iter(starts.chain([span.start.clone(), span.end.clone()])));
     let spans = Vec::from_iter(bounds.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }));
-    stream::iter(spans).map(Ok).try_for_each_concurrent(RANGES_AT_ONCE, |span| pass(service, span, step)).await
+    stream::iter(spans).map(|span| pass(service, span, step)).buffer_unordered(RANGES_AT_ONCE).try_concat().await
 }
 
 /// Each range gives its bounds as of its step, so no split or merge leaves a gap.
-async fn pass(service: &dyn Service, mut span: Span, step: impl Fn(Span) -> Request) -> Result<(), Error> {
+async fn pass(service: &dyn Service, mut span: Span, step: impl Fn(Span) -> Request) -> Result<Vec<Response>, Error> {
+    let mut answers = Vec::new();
     while !span.is_empty() {
-        span.start = match service.call(step(span.clone())).await {
-            Ok(Response::CheckStarted { range, .. }) => range.span.end,
-            Ok(Response::Step(step)) => step.next,
+        let answer = service.call(step(span.clone())).await.map_err(|_| Error::OutcomeUnknown)?;
+        span.start = match &answer {
+            Response::CheckStarted { range, .. } => range.span.end.clone(),
+            Response::Step(step) => step.next.clone(),
+            Response::Copies(copies) => copies.next.clone(),
             _ => return Err(Error::OutcomeUnknown),
         };
+        answers.push(answer);
     }
-    Ok(())
+    Ok(answers)
 }

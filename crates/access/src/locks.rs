@@ -5,10 +5,10 @@
 
 use crate::{
     Access, AccessError, Grant, Records, Role,
-    barrier::pass_ranges,
+    barrier::{ask_ranges, pass_ranges},
     rules::{MAX_TABLE_BYTES, table_bytes},
 };
-use oncekv_service::{Request, Service};
+use oncekv_service::{Request, Response, Service};
 use oncekv_types::{CopyLock, Error, Key, PrefixRules, Space, Span};
 use std::{collections::BTreeMap, num::NonZeroU64};
 
@@ -38,13 +38,23 @@ impl Access {
         Ok((copied(exported(own), prefix, serial_floor), source))
     }
 
-    /// The copies that share keys with the prefix, and a number that rises whenever any copy ends. That is as of now, or as the nodes
-    /// in reach last heard if the system range is not. Backups are wanted just when it is down, and no copy begins or ends then.
-    /// If only this node is cut off from it, the prefix's leaders have had to learn of a new copy before they took its rows.
-    pub async fn copies_overlapping(&self, prefix: &str) -> (Vec<String>, u64) {
-        let Some(table) = self.rules.newest_in_reach().await else { return Default::default() };
-        let overlaps = |other: &String| other.starts_with(prefix) || prefix.starts_with(other);
-        (copies(&table.records).into_keys().filter(overlaps).collect(), serial_offset(&table.records))
+    /// The copies that share keys with the prefix, and a number that rises whenever any copy ends.
+    ///
+    /// Backups are wanted just when the system range is down. The prefix's own ranges then answer: each has noted a copy's lock
+    /// before it took any of its rows, so the latest of their leaders' rules has every copy that a cut can have met.
+    pub async fn copies_overlapping(&self, prefix: &str) -> Result<(Vec<String>, u64), Error> {
+        let (mut prefixes, offset) = match self.rules.all().await {
+            Ok(table) => (Vec::from_iter(copies(&table).into_keys()), serial_offset(&table)),
+            Err(_) => {
+                let answers = ask_ranges(&*self.service, Span::prefix(Key::new(Space::User, prefix)), Request::Copies);
+                let answers = answers.await.map_err(|_| Error::Unavailable)?.into_iter();
+                let known = answers.filter_map(|it| if let Response::Copies(known) = it { Some(known) } else { None });
+                let latest = known.max_by_key(|known| known.serial).ok_or(Error::Unavailable)?;
+                (latest.prefixes, latest.serial_offset)
+            }
+        };
+        prefixes.retain(|other| other.starts_with(prefix) || prefix.starts_with(other));
+        Ok((prefixes, offset))
     }
 
     /// Returns once every write that a client has sent there is decided, and no later one can apply.

@@ -98,16 +98,6 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         self.copy.current().await.ok().or_else(|| self.copy.latest())
     }
 
-    /// The whole table, from the system range or else from the node that has the latest copy. Nobody vouches for that one.
-    pub(crate) async fn newest_in_reach(&self) -> Option<Arc<Table<T>>> {
-        if let Ok(table) = self.fresh().await {
-            return Some(table);
-        }
-        let own = self.copy.latest();
-        let round = Round::ask(&*self.service, self.id, own.as_ref().map(|table| table.raw.serial)).await;
-        round.ok().and_then(|round| Table::parse(round.newest()?.clone()).ok()).map(Arc::new).or(own)
-    }
-
     /// From the copy, however old that is.
     pub fn cached(&self, name: &str) -> Option<T> {
         self.copy.latest()?.records.get(name).cloned()

@@ -178,6 +178,14 @@ impl Node {
         self.core.cx().env(|env| env.store.view().keys(&oncekv_types::Span::retained()).count())
     }
 
+    /// Whether it has the key's item without the value, or a put of it so in a log.
+    pub fn lacks_value(&self, key: &oncekv_types::Key) -> bool {
+        self.core.cx().with(|replicas, env| {
+            replicas.absent.has_put_of(key)
+                || env.store.view().item(key).is_ok_and(|it| it.is_some_and(|it| it.needs_repair()))
+        })
+    }
+
     /// Whether a range that it leads has an intent or a decision.
     pub fn has_open_batch(&self) -> bool {
         self.core

@@ -34,12 +34,18 @@ pub struct Rescue {
     pub lacks_values: bool,
     /// The nodes that answered.
     survivors: Vec<NodeId>,
+    must_apply_log: bool,
 }
 
 impl Rescue {
     /// Whether the range goes on at one of its members.
     pub fn stays_with_a_member(&self) -> bool {
         self.range.member(NodeId::of(&self.node)).is_some()
+    }
+
+    /// To be sent before any range of the plan is forced, since a moved value's two names may lie in any two of them.
+    pub fn preparation(&self) -> Option<Request> {
+        self.must_apply_log.then(|| Request::ApplyLog { node: NodeId::of(&self.node), range: self.range.id })
     }
 
     /// Carries it out.
@@ -124,7 +130,8 @@ pub async fn plan<E: From<String>>(
         let has_values = |it: &Survivor| it.state.whole && it.state.range.span.covers(&range.span) && !it.stands_in();
         let lacks_values = holder.is_some_and(Survivor::stands_in) && !found.iter().any(has_values);
         let kept = best.filter(|_| !lacks_values).map(|it| it.state.tally);
-        Rescue { node, kept, merged, unapplied, lacks_values, range, survivors: survivors.clone() }
+        let must_apply_log = best.is_some_and(|it| it.state.must_apply_log == Some(true));
+        Rescue { node, kept, merged, unapplied, lacks_values, range, survivors: survivors.clone(), must_apply_log }
     };
     let rescues = stuck.into_iter().map(rescue).collect();
     Ok(Plan { rescues, unreachable, partial, too_few, written_off, with_away_drives, with_lost_drives })

@@ -117,6 +117,7 @@ mod tests {
             applied: None,
             unapplied: None,
             worst_drive: None,
+            must_apply_log: None,
         };
         Survivor { node: NodeId(node), state }
     }

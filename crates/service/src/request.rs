@@ -123,6 +123,15 @@ pub enum Request {
         #[n(2)]
         survivors: Option<Vec<NodeId>>,
     },
+    /// Format 7. `Done`. **May apply entries that never committed.** The node applies its log of a lost range up to the last write
+    /// there. It comes before any range is forced.
+    #[n(141)]
+    ApplyLog {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        range: oncekv_types::RangeId,
+    },
     /// As `Get`, with the value only if it fits. So the caller can set memory aside before it is read.
     #[n(12)]
     GetWithin {
@@ -266,6 +275,9 @@ pub enum Request {
         #[n(1)]
         known_unix_ms: u64,
     },
+    /// `Copies`, by the leader of the span's first range. Before format 7 there are none, and the asked node says so.
+    #[n(142)]
+    Copies(#[n(0)] Span),
     /// `Receipt`, as of now, or `Done` if there is none.
     #[n(54)]
     Receipt {
@@ -289,6 +301,7 @@ impl Request {
             | Self::Batch(_)
             | Self::DeleteSpan(_)
             | Self::Install(_)
+            | Self::ApplyLog { .. }
             | Self::ForceRange { .. }
             | Self::AcceptClocks
             | Self::AcceptLeap
@@ -298,6 +311,7 @@ impl Request {
             | Self::GetStored { .. }
             | Self::FenceMirrors(_)
             | Self::NoteBlind { .. }
+            | Self::Copies(_)
             | Self::TrimRange(_)
             | Self::AbsorbRange(_)
             | Self::Scan { .. }
@@ -415,6 +429,24 @@ pub enum Response {
     Bound(#[n(0)] oncekv_types::Bound),
     #[n(114)]
     Installed(#[n(0)] oncekv_types::Installed),
+    #[n(142)]
+    Copies(#[n(0)] KnownCopies),
+}
+
+/// Format 7. What a leader's rules say of copies. They have every change that its range has noted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct KnownCopies {
+    /// The rules are no older than this.
+    #[n(0)]
+    pub serial: u64,
+    #[n(1)]
+    pub prefixes: Vec<String>,
+    /// Each promotion raises it.
+    #[n(2)]
+    pub serial_offset: u64,
+    /// Where the range ends.
+    #[n(3)]
+    pub next: Key,
 }
 
 /// What a forced recovery knows that it has done to a key.
@@ -495,6 +527,10 @@ pub struct ReplicaState {
     #[n(7)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worst_drive: Option<oncekv_types::DriveState>,
+    /// Format 7. Set if those entries may bear on a moved value that its node retains, or is about to.
+    #[n(8)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub must_apply_log: Option<bool>,
 }
 
 pub type Answer = Result<Response, Error>;

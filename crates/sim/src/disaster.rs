@@ -301,6 +301,7 @@ impl Cluster {
             return Err(format!("{lacking:?} lack drives"));
         }
         recovery.named.extend(plan.rescues.iter().flat_map(|it| it.unapplied.clone()));
+        self.apply_logs(&plan.rescues)?;
         for rescue in plan.rescues {
             let (node, kept) = (self.number(NodeId::of(&rescue.node)), rescue.kept.is_some());
             tracing::info!("force {rescue:?}");
@@ -330,6 +331,16 @@ impl Cluster {
                 recovery.interruptions += u32::from(!matches!(self.answer(force), Some(Ok(_))));
             }
             self.wait(force).map_err(|error| format!("forcing {rescue:?} got {error:?}"))?;
+        }
+        Ok(())
+    }
+
+    /// What `oncekv recover` does before it forces the first range.
+    pub(crate) fn apply_logs(&mut self, rescues: &[Rescue]) -> Result<(), String> {
+        for (rescue, request) in rescues.iter().filter_map(|it| Some((it, it.preparation()?))) {
+            self.coverage.hit("operator: a log applied before any range is forced");
+            let node = self.number(NodeId::of(&rescue.node));
+            self.call(node, request).map_err(|error| format!("preparing {rescue:?} got {error:?}"))?;
         }
         Ok(())
     }

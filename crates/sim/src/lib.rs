@@ -58,6 +58,7 @@ pub use disk::{Damage, HardDisk, Media, Trouble};
 pub use drives::Drives;
 pub use embedded::Embedded;
 pub use machine::Machine;
+pub use missed_moves::has_move;
 pub use nemesis::Nemesis;
 pub use network::{Conditions, Cut};
 pub use readers::Reader;

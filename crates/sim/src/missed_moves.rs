@@ -4,6 +4,7 @@
 //! taken. Otherwise the node must catch up and retain nothing, and the purge of a folder must erase its documents' old names.
 
 use crate::{Cluster, Dice, Shape, ms, secs};
+use oncekv_replication::{Command, Proposal};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Action, Batch, BatchOutcome, Change, Condition, Key, Operation, Patch, Source, Space, Write};
 use oncekv_wire::{Body, GroupMessage, Message, Op};
@@ -26,6 +27,15 @@ impl Shape {
 
 fn key(name: &str) -> Key {
     Key::new(Space::User, name)
+}
+
+/// Whether it has an entry that takes a value from its old name, for another range.
+pub fn has_move(message: &Message) -> bool {
+    let Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) = message else { return false };
+    entries.iter().filter_map(|entry| Proposal::decode(&entry.command)).any(|proposal| match proposal.command {
+        Command::Write(write) => write.batch().is_some_and(|it| it.clauses.iter().any(|it| it.moves_to.is_some())),
+        _ => false,
+    })
 }
 
 /// Each of its values begins with its number.
@@ -97,10 +107,21 @@ impl Cluster {
         }));
     }
 
+    /// The node logs the next entry that moves a value from its range, and hears nothing after that.
+    pub fn cut_off_after_a_move(&mut self, node: usize) {
+        let (mut earlier, mut has_logged) = (self.script.censor.take(), false);
+        self.script.censor = Some(Box::new(move |from, to, message| {
+            let is_dropped = (to == node && has_logged) || earlier.as_mut().is_some_and(|it| it(from, to, message));
+            has_logged |= to == node && !is_dropped && has_move(message);
+            is_dropped
+        }));
+    }
+
     /// Forces all lost ranges, and has the record go on from there. Returns the keys that it names.
     pub fn recover_and_list(&mut self) -> BTreeSet<Key> {
         self.sleep(secs(5));
         let (rescues, mut named) = (self.eventually("no preview", Self::preview_recovery), BTreeSet::new());
+        self.apply_logs(&rescues).expect("not recovered");
         for rescue in &rescues {
             let node = self.number(oncekv_types::NodeId::of(&rescue.node));
             if let Response::Setbacks(setbacks) = self.call(node, rescue.request()).expect("not recovered") {
@@ -204,9 +225,17 @@ impl Run<'_> {
     }
 
     fn check_recovery(&mut self) {
+        if self.cluster.dice.chance(40) {
+            self.cluster.cut_off_after_a_move(self.behind);
+            (0..4).for_each(|_| self.change_one());
+        }
         let lost = Vec::from_iter(self.cluster.nodes().filter(|&node| node != self.behind));
         lost.iter().for_each(|&node| self.cluster.destroy(node));
+        self.cluster.sleep(secs(1));
         self.cluster.script = Default::default();
+        let survivor = &self.cluster.machines[self.behind].process.as_ref().expect("it runs").node;
+        let names = self.documents.iter().flat_map(|it| &it.names);
+        let without_values = BTreeSet::from_iter(names.filter(|name| survivor.lacks_value(&key(name))).cloned());
         let named = self.cluster.recover_and_list();
         for number in 0..self.documents.len() {
             let names = self.documents[number].names.clone();
@@ -216,9 +245,10 @@ impl Run<'_> {
             }
             // The node may never have had a later one.
             if number < DOCUMENTS && !self.documents[number].is_deleted && !found.contains(&Some(number)) {
-                let is_shared = |name: &String| self.documents.iter().filter(|it| it.names.contains(name)).count() > 1;
+                let is_an_old_name_taken = found[..found.len() - 1].iter().any(Option::is_some);
                 // The log brings no value that a later save has replaced, and the node may lack that save.
-                let may_go = names.iter().any(is_shared) || self.documents[number].saves > 1;
+                let lacks_save = self.documents[number].saves > 1 && names.iter().any(|it| without_values.contains(it));
+                let may_go = is_an_old_name_taken || lacks_save;
                 let is_excused = may_go && names.iter().any(|name| named.contains(&key(name)));
                 assert!(is_excused, "lost move: {names:?} have {found:?}, and not {number}; it named {named:?}");
                 self.cluster.coverage.hit("moves: a value lost and named");

@@ -231,6 +231,15 @@ impl Rules {
         self.matching(key).any(|(_, rules)| rules.copy.is_some())
     }
 
+    /// The prefixes that are locked as copies.
+    pub fn copies(&self) -> impl Iterator<Item = &Key> {
+        self.0.iter().filter(|(_, rules)| rules.copy.is_some()).map(|(prefix, _)| prefix)
+    }
+
+    pub fn serial_offset(&self) -> u64 {
+        self.0.get(&Key::new(Space::User, "")).and_then(|rules| rules.serial_offset).map_or(0, u64::from)
+    }
+
     pub fn keep(&self, key: &Key) -> Option<Keep> {
         let versioning = self.matching(key).find_map(|(_, rules)| rules.bucket.as_ref()?.versioning);
         match (versioning, self.rule(key).and_then(|rule| rule.history)) {

@@ -34,6 +34,8 @@ pub struct Options {
 #[derive(Serialize)]
 struct Step {
     #[serde(skip)]
+    preparation: Option<Request>,
+    #[serde(skip)]
     request: Request,
     #[serde(skip)]
     has_access_keys: bool,
@@ -101,10 +103,10 @@ impl Options {
         ensure!(code == plan.code(), "the cluster has changed meanwhile; preview `oncekv recover` again");
         plan.keys_to_check().for_each(warn);
         let (mut setbacks, mut more_in_logs) = (Vec::new(), BTreeMap::<_, u64>::new());
-        for step in &plan.steps {
-            let force = step.request.clone();
+        let preparations = plan.steps.iter().filter_map(|step| Some((step, step.preparation.clone()?)));
+        for (step, request) in preparations.chain(plan.steps.iter().map(|step| (step, step.request.clone()))) {
             let advice = || format!("{}; make sure that the other nodes are up, and preview again", step.keys);
-            let Response::Setbacks(Setbacks { keys, more }) = cluster.maintain(force).await.with_context(advice)?
+            let Response::Setbacks(Setbacks { keys, more }) = cluster.maintain(request).await.with_context(advice)?
             else {
                 continue;
             };
@@ -170,6 +172,7 @@ impl Plan {
                 _ => describe(&rescue.range.span),
             };
             Step {
+                preparation: rescue.preparation(),
                 request: rescue.request(),
                 has_access_keys: rescue.range.id == RangeId::SYSTEM,
                 orphaned: !rescue.stays_with_a_member(),

@@ -79,7 +79,7 @@ impl Api {
     /// A copy installs a seal range by range. So a reader's cut is whole only if this is the same before and after, and not `None`.
     /// The caller need not be allowed all keys of those copies.
     pub(crate) async fn list_installed_seals(&self, mut call: Call) -> Result<Reply, Failure> {
-        let (copies, promotions) = self.access.copies_overlapping(&call.only_prefix()?).await;
+        let (copies, promotions) = self.access.copies_overlapping(&call.only_prefix()?).await?;
         // One may begin and end between two calls.
         let mut seals = vec![Some(promotions)];
         for prefix in &copies {

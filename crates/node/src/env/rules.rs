@@ -83,7 +83,12 @@ impl RulesCopy {
 
     /// Whether writes to a range that has noted this serial may go by the [latest](Self::latest).
     pub fn suffice_for(&self, noted: u64) -> bool {
-        noted <= self.serial.max(self.stand_in_serial)
+        noted <= self.latest_serial()
+    }
+
+    /// The [latest](Self::latest) are no older than this.
+    pub fn latest_serial(&self) -> u64 {
+        self.serial.max(self.stand_in_serial)
     }
 
     /// It ignores other tables.

@@ -56,10 +56,7 @@ impl Forcing {
     }
 
     pub async fn force(&self, lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
-        if self.cx.env(|env| env.settings.was_written_off) {
-            tracing::error!("no range is recovered on a folder that was written off; stop it, and run `oncekv rescue`");
-            return Err(Error::Unavailable.into());
-        }
+        refuse_if_written_off(&self.cx)?;
         let range = lost.id;
         let (repeat, first_answer) = oneshot::channel();
         if self.repeats.with(|repeats| repeats.get_mut(&range).map(|waiting| waiting.push(repeat))).is_some() {
@@ -76,6 +73,27 @@ impl Forcing {
         }
         answer
     }
+}
+
+fn refuse_if_written_off(cx: &Cx) -> Served<()> {
+    if cx.env(|env| env.settings.was_written_off) {
+        tracing::error!("no range is recovered on a folder that was written off; stop it, and run `oncekv rescue`");
+        return Err(Error::Unavailable.into());
+    }
+    Ok(())
+}
+
+/// Serves [`oncekv_service::Request::ApplyLog`].
+pub async fn apply_log(cx: &Cx, range: RangeId) -> Served<Response> {
+    refuse_if_written_off(cx)?;
+    await_stuck(cx, range).await?;
+    cx.with(|replicas, env| replicas::unapplied_moves::apply_writes(replicas, env, range))?;
+    // A restart would otherwise leave them unapplied again.
+    let checkpoint = cx.env(|env| env.store.request_checkpoint());
+    while cx.env(|env| env.store.checkpointed()) < checkpoint {
+        cx.tick().await;
+    }
+    Ok(Response::Done)
 }
 
 async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {

@@ -3,7 +3,10 @@
 use crate::{
     cx::Cx,
     reads,
-    replicas::intents::{Aim, Intent},
+    replicas::{
+        intents::{Aim, Intent},
+        unapplied_moves,
+    },
     task::{Served, survive},
 };
 use futures_util::future::try_join_all;
@@ -20,8 +23,9 @@ pub(super) async fn keys(cx: &Cx, lost: &Span, others: &[NodeId]) -> Served<Vec<
 
 /// Serves [`Op::OpenBatches`].
 pub async fn list_open_batches(cx: &Cx, lost: Span) -> Served<Reply> {
-    let mut keys = Vec::new();
-    for (key, Intent { holder, aim, .. }) in reads::locks::within_all(cx, &[Span::all()], |_| true).await? {
+    let (mut keys, mut moves) = (Vec::new(), cx.with(|replicas, _| unapplied_moves::names(replicas)));
+    for (key, Intent { holder, aim, moves_to, .. }) in reads::locks::within_all(cx, &[Span::all()], |_| true).await? {
+        moves.extend(moves_to.map(|to| [key.clone(), to.key]));
         match aim {
             Aim::Committed(spans) => {
                 keys.extend(spans.into_iter().filter(|it| it.overlaps(&lost)).flat_map(|it| [it.start, key.clone()]));
@@ -30,5 +34,7 @@ pub async fn list_open_batches(cx: &Cx, lost: Span) -> Served<Reply> {
             _ => {}
         }
     }
+    // These may yet take a value from its old name, when the new one's range no longer takes it.
+    keys.extend(moves.into_iter().filter(|[_, to]| lost.contains(to)).flatten());
     Ok(Reply::Keys(keys))
 }

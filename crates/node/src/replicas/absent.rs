@@ -50,6 +50,10 @@ impl Absent {
         self.moved.remove(&put)
     }
 
+    pub fn has_put_of(&self, key: &Key) -> bool {
+        self.unapplied.values().any(|(.., absent)| absent == key)
+    }
+
     pub fn note_leader_lacks(&mut self, version: Version) {
         if let Some(prospect) = self.wanted.get_mut(&version) {
             *prospect = Prospect::LeaderLacksIt;
@@ -86,7 +90,7 @@ impl Absent {
         }
         Ok(match bases {
             Bases::One(base) => self.unapplied.contains_key(&base),
-            Bases::All => self.unapplied.values().any(|(.., absent)| absent == key),
+            Bases::All => self.has_put_of(key),
         })
     }
 }

@@ -64,6 +64,7 @@ pub mod suspects;
 mod table;
 pub mod tick;
 pub mod tombstones;
+pub mod unapplied_moves;
 mod versions;
 mod watchers;
 mod write;

@@ -5,12 +5,12 @@
 //!
 //! They lie under [keys](Key::retained) beyond every range. So they are this node's alone, and no client, peer or check sees them.
 
-use super::{intents::Taking, moves, remains::Remains, replica::Replica, table::Replicas, tombstones};
+use super::{intents::Taking, moves, remains::Remains, table::Replicas, tombstones};
 use crate::env::Env;
 use oncekv_service::Setback;
 use oncekv_storage::{Record, Result, View};
 use oncekv_types::{Key, Move, Span, Stamp, Tombstone, format};
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 /// The attribute that has its move.
 const MOVE: &str = "oncekv-move";
@@ -76,13 +76,20 @@ pub fn release(replicas: &Replicas, env: &mut Env, key: &Key) -> Result<()> {
     Ok(())
 }
 
-/// For the values that a range which is being forced would leave with no name: each with the name that it is to get. Call it while
-/// the range's replica is still here.
-///
-/// One that is just as it was moved gets its new name, if that is free and its range has not been forced already. Any other may be
-/// of another document by now, and only its old name is safe.
-pub(super) fn plan_returns(replicas: &Replicas, view: &View, span: &Span) -> Result<Vec<(Key, Key)>> {
-    let mut returns = Vec::new();
+/// A retained value that a recovery of both its ranges would leave with no name.
+struct Stray {
+    retained: Key,
+    old_name: Key,
+    /// If it may have that.
+    new_name: Option<Key>,
+    /// Of its move. The latest gets a name that several want.
+    stamp: Stamp,
+}
+
+/// One that is just as it was moved may have its new name, if that is free. Any other may be of another document by now, and only
+/// its old name is safe.
+fn strays(replicas: &Replicas, view: &View) -> Result<Vec<Stray>> {
+    let mut strays = Vec::new();
     for row in list(view, &Key::default()) {
         let (retained, Some(mut moved)) = row? else { continue };
         let (old_name, mut passed) = (moved.from.clone(), BTreeSet::new());
@@ -99,15 +106,31 @@ pub(super) fn plan_returns(replicas: &Replicas, view: &View, span: &Span) -> Res
         // The lost members may have resolved the intent, and its home erased the decision. It then ends here as if aborted.
         let is_pending = moves::is_pending(replicas, view, &moved.to)?;
         if is_intact == Some(false) || is_pending || !moves::has_arrived(replicas, view, &moved)? {
-            // The move may have been only in a log's tail when the new name's range was forced. That range takes nothing now.
-            let was_forced = |owner: &Replica| owner.range().recovered_at >= Some(moved.stamp);
-            let is_too_late = !span.contains(&moved.to.key) && replicas.owner(&moved.to.key).is_some_and(was_forced);
-            let takes_new_name = is_same && is_intact != Some(true) && !is_too_late;
-            let names = takes_new_name.then_some(moved.to.key).or(Some(old_name));
-            returns.extend(names.filter(|name| span.contains(name)).map(|name| (retained, name)));
+            let new_name = (is_same && is_intact != Some(true)).then_some(moved.to.key);
+            strays.push(Stray { retained, old_name, new_name, stamp: moved.stamp });
         }
     }
-    Ok(returns)
+    Ok(strays)
+}
+
+/// For the values that a range which is being forced would leave with no name: each with the name that it is to get. Call it while
+/// the range's replica is still here.
+///
+/// It assigns the names in all ranges, since a value that is left for a range which is forced later must find its name free there.
+pub(super) fn plan_returns(replicas: &Replicas, view: &View, span: &Span) -> Result<Vec<(Key, Key)>> {
+    let mut strays = strays(replicas, view)?;
+    strays.sort_by_key(|stray| Reverse(stray.stamp));
+    // Each that goes back may need another's new name.
+    let mut has_changed = true;
+    while std::mem::take(&mut has_changed) {
+        let going_back = strays.iter().filter(|stray| stray.new_name.is_none());
+        let mut taken = BTreeSet::from_iter(going_back.map(|stray| stray.old_name.clone()));
+        for stray in &mut strays {
+            has_changed |= stray.new_name.take_if(|name| !taken.insert(name.clone())).is_some();
+        }
+    }
+    let returns = strays.into_iter().map(|stray| (stray.retained, stray.new_name.unwrap_or(stray.old_name)));
+    Ok(returns.filter(|(_, name)| span.contains(name)).collect())
 }
 
 /// Each gets a new version and date, as if it were put now. None replaces a value, which may have been moved away too. Call it once

@@ -79,7 +79,7 @@ pub struct Replicas {
     pub holds: Holds,
     pub outrun: Outrun,
     pub(super) leftovers: Leftovers,
-    pub(super) absent: Absent,
+    pub absent: Absent,
     pub(super) fates: Fates,
     pub(super) directories: std::sync::Arc<super::directories::Directories>,
     pub(super) briefs: Briefs,

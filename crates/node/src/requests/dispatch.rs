@@ -16,7 +16,7 @@ use futures_util::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, ready},
 };
-use oncekv_service::{Request, Response};
+use oncekv_service::{KnownCopies, Request, Response};
 use oncekv_types::{
     BatchOutcome, ByteRange, CutRequest, Error, Format, Formats, Key, MoveName, NameHash, NodeId, Outcome, Span,
 };
@@ -201,6 +201,12 @@ impl Services {
             Request::FenceMirrors(span) => {
                 hop.at(leader_of(&span.start), mirror::fence(cx, span.clone()).map_ok(Response::Step))
             }
+            Request::Copies(span) if is_too_early() => {
+                now(Ok(Response::Copies(KnownCopies { next: span.end.clone(), ..KnownCopies::default() })))
+            }
+            Request::Copies(span) => {
+                hop.at(leader_of(&span.start), crate::writes::copies::known(cx, span.clone()).map_ok(Response::Copies))
+            }
             Request::NoteBlind { span, known_unix_ms } => hop.at(
                 leader_of(&span.start),
                 mirror::note_blind(cx, span.clone(), *known_unix_ms).map_ok(Response::Step),
@@ -244,6 +250,7 @@ impl Services {
                 recovery::fill_gaps_in_routes(cx, *node).and_then(|()| self.call_node(*node, request.clone())).boxed()
             }
             Request::Replicas { .. } => now(cx.with(|replicas, env| recovery::replica_states(replicas, env))),
+            Request::ApplyLog { node, range } => hop.at(Server::Node(*node), recovery::apply_log(cx, *range)),
             Request::ForceRange { node, range, survivors } => {
                 hop.at(Server::Node(*node), self.forcing.force(range.clone(), survivors.clone()))
             }

@@ -3,8 +3,10 @@
 //! Invariant: once each range has noted the lock and has then been [fenced](crate::mirror::fence), only a mirror or a restore
 //! changes the copy's rows.
 
+use crate::{cx::Cx, reads, task::Served};
 use oncekv_replication::{Action, WriteCommand};
-use oncekv_types::{Condition, Form, Rules};
+use oncekv_service::KnownCopies;
+use oncekv_types::{Condition, Form, Rules, Span};
 use oncekv_wire::{Clause, Deed};
 
 pub fn refuses(rules: &Rules, command: &WriteCommand) -> bool {
@@ -17,4 +19,16 @@ pub fn refuses(rules: &Rules, command: &WriteCommand) -> bool {
         Action::Delete if command.condition == Condition::never() => false,
         Action::Put(_) | Action::Edit(..) | Action::Delete | Action::Erase(_) => rules.is_copy(&command.key),
     }
+}
+
+/// Serves [`oncekv_service::Request::Copies`]. A range notes a lock before it takes any of the copy's rows.
+pub async fn known(cx: &Cx, span: Span) -> Served<KnownCopies> {
+    let part = reads::confirm(cx, &span).await?;
+    cx.with(|replicas, env| {
+        let own = replicas.serving(&span.start).filter(|own| own.group().is_leader() && own.knows_rules(env));
+        own.ok_or_else(|| env.elsewhere(&span.start))?;
+        let (serial, rules) = (env.rules.latest_serial(), env.rules.latest());
+        let prefixes = rules.copies().map(|prefix| prefix.name().into()).collect();
+        Ok(KnownCopies { serial, prefixes, serial_offset: rules.serial_offset(), next: part.end })
+    })
 }

@@ -3,7 +3,7 @@
 use crate::tell;
 use http::Request;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::RangeId;
+use oncekv_types::{Key, RangeId, Span};
 use oncekv_wire::{Message, Op};
 
 /// No node can probe a caller's namesake, so neither of the two is ended.
@@ -190,16 +190,28 @@ fn stop_the_system_range(cluster: &mut Cluster) -> [usize; 2] {
     dead
 }
 
+/// One of the keys, whose range has a majority without these nodes.
+fn served_prefix(cluster: &mut Cluster, dead: [usize; 2]) -> String {
+    let routes = cluster.routes(4);
+    let is_served = |name: &String| {
+        let span = Span::prefix(Key::user(name).unwrap());
+        let mut ranges = routes.iter().map(|route| &route.range).filter(|range| range.span.overlaps(&span));
+        ranges.all(|range| range.has_quorum(|node| !dead.contains(&cluster.number(node))))
+    };
+    (0..40).map(Load::key).find(is_served).expect("some range serves")
+}
+
 #[test]
 fn a_backup_learns_that_no_copy_is_installing_while_the_system_range_is_down() {
     tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
         (0..40).for_each(|number| _ = cluster.put(0, &Load::key(number), 30_000).unwrap());
         cluster.start_servers();
         cluster.sleep(secs(20));
-        stop_the_system_range(cluster);
+        let dead = stop_the_system_range(cluster);
         cluster.sleep(secs(10));
         assert_eq!(cluster.http(4, None, Request::get("/v1/rules"), "").0, 503);
-        assert_eq!(cluster.http(4, None, Request::get("/v1/copy/seals?prefix=a"), "").0, 200);
+        let prefix = served_prefix(cluster, dead);
+        assert_eq!(cluster.http(4, None, Request::get(format!("/v1/copy/seals?prefix={prefix}")), "").0, 200);
         cluster.stop_servers();
     });
 }
@@ -227,6 +239,33 @@ fn a_backup_learns_of_a_new_copy_through_a_node_that_alone_is_cut_off_from_the_s
         let lock = cluster.http(members[0], None, Request::put("/v1/copy?prefix=a"), r#"{"source": "backups"}"#);
         assert_eq!(lock.0, 204);
         assert_ne!(seals(cluster), before, "a cut amid the copy's install would count");
+        cluster.stop_servers();
+    });
+}
+
+/// Only the system range has the lock in a table, and the other nodes only in their saved rules.
+#[test]
+fn a_backup_learns_of_a_copy_though_all_nodes_have_restarted_while_the_system_range_is_down() {
+    tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
+        (0..40).for_each(|number| _ = cluster.put(0, &Load::key(number), 30_000).unwrap());
+        cluster.start_servers();
+        cluster.sleep(secs(20));
+        let without_copies = cluster.http_bytes(0, Request::get("/v1/copy/seals?prefix=")).unwrap();
+        let lock = cluster.http(0, None, Request::put("/v1/copy?prefix="), r#"{"source": "backups"}"#);
+        assert_eq!(lock.0, 204);
+        cluster.sleep(secs(15));
+        let dead = stop_the_system_range(cluster);
+        let prefix = served_prefix(cluster, dead);
+        for node in cluster.nodes().filter(|node| !dead.contains(node)) {
+            cluster.kill(node);
+            cluster.start(node);
+        }
+        cluster.sleep(secs(20));
+        let seals = cluster.http_bytes(4, Request::get(format!("/v1/copy/seals?prefix={prefix}")));
+        assert_ne!(seals, Some(without_copies), "a cut amid the copy's install would count");
+        dead.into_iter().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+        assert_eq!(cluster.http(4, None, Request::delete("/v1/copy?prefix="), "").0, 204);
         cluster.stop_servers();
     });
 }

@@ -3,11 +3,15 @@
 //! The check of linearizability passes over keys that begin with `front-`.
 
 use super::{applied, batch, key};
-use crate::{members, reshaping::carries, tell, version};
+use crate::{
+    members,
+    reshaping::{carries, range_of},
+    tell, version,
+};
 use oncekv_replication::Command;
-use oncekv_service::Response;
-use oncekv_sim::{Cluster, Dice, Shape, secs};
-use oncekv_types::{Action, Fingerprint, Key, Operation, Source};
+use oncekv_service::{Request, Response};
+use oncekv_sim::{Cluster, Dice, Shape, ms, secs};
+use oncekv_types::{Action, Fingerprint, Key, Operation, Source, Value};
 use oncekv_wire::{Message, Op};
 use std::collections::BTreeSet;
 
@@ -35,11 +39,15 @@ fn tell_on_ranges(nodes: usize, keeps_log: bool, story: impl Fn(&mut Cluster)) {
 
 fn rename(cluster: &mut Cluster, from: &str, to: &str) {
     let via = cluster.any_node();
-    applied(cluster.call(via, batch(vec![Operation::new(key(to), Action::Move(Source::new(key(from))))])));
+    applied(cluster.call(via, move_request(from, to)));
+}
+
+fn move_request(from: &str, to: &str) -> Request {
+    batch(vec![Operation::new(key(to), Action::Move(Source::new(key(from))))])
 }
 
 fn value_of(cluster: &mut Cluster, name: &str) -> Option<Fingerprint> {
-    match cluster.insist(oncekv_service::Request::Get { key: key(name), value: true }) {
+    match cluster.insist(Request::Get { key: key(name), value: true }) {
         Response::Found { value, .. } => value.map(|value| value.fingerprint()),
         _ => None,
     }
@@ -103,37 +111,109 @@ fn leave_an_intent(misses_resolution: fn(usize, usize) -> bool) {
     });
 }
 
-fn takes_a_name_away(command: &Command) -> bool {
-    let Command::Write(write) = command else { return false };
-    write.batch().is_some_and(|batch| batch.clauses.iter().any(|clause| clause.moves_to.is_some()))
-}
-
-/// The new name's range is the lower, and so is forced before the survivor knows of the move.
+/// The new name's range is the lower, and so is forced first.
 #[test]
-fn a_value_whose_move_applies_only_after_its_new_range_was_forced_gets_its_old_name_back() {
+fn a_value_whose_move_the_survivor_has_only_logged_gets_its_new_name() {
     tell_on_ranges(3, true, |cluster| {
         let (from, to) = (name(NAMES - 1), "front-0");
         let ([leader, other, behind], value) = (members(cluster, &from), value_of(cluster, &from));
-        // It then leads nothing.
-        cluster.kill(behind);
-        cluster.sleep(secs(3));
-        cluster.start(behind);
-        cluster.sleep(secs(3));
-        cluster.hold_back(behind, &[key(to)]);
-        // It logs the entry that takes the old name away, and hears nothing after that.
-        let (mut holds_back, mut has_logged) = (cluster.script.censor.take().expect("it was just set"), false);
-        cluster.script.censor = Some(Box::new(move |sender, receiver, message| {
-            let is_dropped = (receiver == behind && has_logged) || holds_back(sender, receiver, message);
-            has_logged |= receiver == behind && !is_dropped && carries(message, takes_a_name_away);
-            is_dropped
-        }));
-        applied(cluster.call(leader, batch(vec![Operation::new(key(to), Action::Move(Source::new(key(&from))))])));
+        hold_back_a_follower(cluster, behind, to);
+        cluster.cut_off_after_a_move(behind);
+        applied(cluster.call(leader, move_request(&from, to)));
         assert_eq!(cluster.retained(behind), 0);
         let named = lose(cluster, [leader, other]);
         cluster.sleep(secs(10));
-        assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [value, None]);
-        assert!(named.contains(&key(&from)));
+        assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [None, value]);
+        assert!(named.contains(&key(to)));
     });
+}
+
+#[test]
+fn a_value_whose_move_the_survivor_has_only_logged_gets_its_new_name_though_the_old_one_is_taken_again() {
+    tell_on_ranges(3, true, |cluster| {
+        let (from, to) = (name(NAMES - 1), "front-0");
+        let ([.., behind], value) = (members(cluster, &from), value_of(cluster, &from));
+        hold_back_a_follower(cluster, behind, to);
+        let leader = members(cluster, &from)[0];
+        let other = 3 - leader - behind;
+        // From the move on, the leader hears no acknowledgement.
+        let (mut holds_back, mut has_moved) = (cluster.script.censor.take().expect("it was just set"), false);
+        cluster.script.censor = Some(Box::new(move |sender, receiver, message| {
+            has_moved |= receiver == behind && oncekv_sim::has_move(message);
+            (has_moved && receiver == leader && matches!(message, Message::Group(_)))
+                || holds_back(sender, receiver, message)
+        }));
+        cluster.submit(leader, move_request(&from, to));
+        cluster.sleep(ms(150));
+        cluster.submit(leader, Request::Write(Cluster::write_of(&from, Some("another".into()))));
+        cluster.sleep(ms(100));
+        [leader, other].into_iter().for_each(|node| cluster.kill(node));
+        assert_eq!(cluster.retained(behind), 0);
+        lose(cluster, [leader, other]);
+        let another = Value::new("another".into()).fingerprint();
+        assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [Some(another), value]);
+    });
+}
+
+#[test]
+fn a_recovery_names_a_value_whose_move_is_only_logged_by_a_survivor_that_lacks_the_new_name_s_range() {
+    tell_on_ranges(4, true, |cluster| {
+        let to = "front-0";
+        let targets = members(cluster, to);
+        let survivor = cluster.nodes().find(|node| !targets.contains(node)).expect("there are four");
+        let from = (0..NAMES).map(name).rfind(|it| members(cluster, it).contains(&survivor)).expect("it has ranges");
+        let (lost, behind): (Vec<_>, Vec<_>) = targets.iter().partition(|node| members(cluster, &from).contains(node));
+        hold_back_a_follower(cluster, survivor, to);
+        hold_back_a_follower(cluster, behind[0], to);
+        cluster.cut_off_after_a_move(survivor);
+        applied(cluster.call(lost[0], move_request(&from, to)));
+        assert!(lose(cluster, [lost[0], lost[1]]).contains(&key(to)));
+    });
+}
+
+/// The old names' range is the lower, and so is forced first.
+#[test]
+fn of_two_values_that_were_moved_to_one_name_the_later_gets_that_and_the_other_its_old_name() {
+    tell_on_ranges(3, true, |cluster| {
+        let (behind, others) = leave_behind(cluster, "front-z");
+        let [first, second] = [0, 1].map(|number| value_of(cluster, &name(number)));
+        rename(cluster, &name(0), "front-z");
+        rename(cluster, "front-z", "front-zz");
+        rename(cluster, &name(1), "front-z");
+        cluster.sleep(secs(3));
+        assert_eq!(cluster.retained(behind), 2);
+        lose(cluster, others);
+        assert_eq!([&name(0), &name(1), "front-z"].map(|name| value_of(cluster, name)), [first, None, second]);
+    });
+}
+
+#[test]
+fn a_moved_value_gets_its_old_name_if_a_put_that_the_survivor_has_only_logged_takes_the_new_one() {
+    tell_on_ranges(3, true, |cluster| {
+        let ([leader, other, behind], value) = (members(cluster, "front-z"), value_of(cluster, &name(0)));
+        let (range, mut has_logged) = (range_of(cluster, "front-z").id, false);
+        cluster.script.censor = Some(Box::new(move |sender, receiver, message| match message {
+            Message::Group(it) if receiver == behind && it.range == range => {
+                let logs_put = has_logged || carries(message, |it| matches!(it, Command::Write(_)));
+                std::mem::replace(&mut has_logged, logs_put)
+            }
+            Message::Call { op: Op::OpenSource { .. }, .. } => sender == behind,
+            _ => false,
+        }));
+        version(cluster.put(leader, "front-z", 100));
+        applied(cluster.call(leader, move_request(&name(0), "front-z")));
+        lose(cluster, [leader, other]);
+        assert_eq!(value_of(cluster, &name(0)), value);
+    });
+}
+
+/// The node leads nothing, and from now on gets nothing of that key's range.
+fn hold_back_a_follower(cluster: &mut Cluster, node: usize, name: &str) {
+    cluster.kill(node);
+    cluster.sleep(secs(3));
+    cluster.start(node);
+    cluster.sleep(secs(3));
+    cluster.hold_back(node, &[key(name)]);
 }
 
 #[test]
