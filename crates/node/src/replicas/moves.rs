@@ -4,7 +4,7 @@
 //! which keys it lacks.
 
 use super::{
-    intents,
+    Replica, intents,
     receipts::{bounds, filed_under},
     retained,
     table::Replicas,
@@ -61,20 +61,31 @@ pub fn is_pending(replicas: &Replicas, view: &View, to: &Destination) -> Result<
     Ok(intents::get(view, owner, &to.key)?.is_some_and(|intent| intent.takes(to.version)))
 }
 
+/// Whether the new name has the very version that the move has given it.
+pub fn is_there(view: &View, to: &Destination) -> Result<bool> {
+    Ok(view.item(&to.key)?.is_some_and(|own| own.item.version == to.version))
+}
+
+/// Whether the value may have left its new name by a move that has no record here. A copy takes the items before the records.
+pub fn may_have_gone_on(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Move) -> Result<bool> {
+    let has_all_records = |owner: &Replica| owner.is_complete() && owner.range().recovered_at < Some(*stamp);
+    Ok(!replicas.owner(&to.key).is_some_and(has_all_records) && !is_there(view, to)?)
+}
+
 /// Whether the move's new name here has the value, has had it, or is about to take it.
 pub fn has_arrived(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Move) -> Result<bool> {
-    let (owner, item) = (replicas.owner(&to.key), view.item(&to.key)?.map(|record| record.item));
-    if item.as_ref().is_some_and(|item| item.version == to.version) {
+    if is_there(view, to)? {
         return Ok(true);
     }
-    if let Some(owner) = owner {
+    if let Some(owner) = replicas.owner(&to.key) {
         // A forced recovery raises the stamps past all that it has lost.
         let is_past = owner.stamps().last >= *stamp && owner.range().recovered_at.is_none_or(|at| at < *stamp);
         if is_past || is_pending(replicas, view, to)? {
             return Ok(true);
         }
     }
-    Ok(item.map(|item| item.stamp()).max(tombstones::get(view, &to.key)?.map(|it| it.stamp)) >= Some(*stamp))
+    Ok(view.item(&to.key)?.map(|own| own.item.stamp()).max(tombstones::get(view, &to.key)?.map(|it| it.stamp))
+        >= Some(*stamp))
 }
 
 impl Applying<'_> {

@@ -30,8 +30,16 @@ pub fn has_value_since(env: &Env, key: &Key, stamp: Stamp) -> Result<bool> {
 }
 
 /// It goes by what is known here, and errs on the side of keeping the value.
-pub fn is_needed(replicas: &Replicas, env: &Env, Move { to, .. }: &Move) -> Result<bool> {
-    Ok(is_member(replicas, env, &to.key) && !has_value_since(env, &to.key, to.began)?)
+pub fn is_needed(replicas: &Replicas, env: &Env, moved: &Move) -> Result<bool> {
+    let (view, mut next, mut passed) = (env.store.view(), Some(moved.clone()), BTreeSet::new());
+    while let Some(moved) = next.filter(|it| is_member(replicas, env, &it.to.key) && passed.insert(it.name())) {
+        if !has_value_since(env, &moved.to.key, moved.to.began)? || moves::may_have_gone_on(replicas, view, &moved)? {
+            return Ok(true);
+        }
+        // The key may have got its present value after this one had left it again.
+        next = if moves::is_there(view, &moved.to)? { None } else { moves::next(view, &moved.to)? };
+    }
+    Ok(false)
 }
 
 /// Keeps the value that the move's old name has from before it, whatever becomes of that key, unless that is not needed. Returns
@@ -105,7 +113,9 @@ fn strays(replicas: &Replicas, view: &View) -> Result<Vec<Stray>> {
         let is_intact = view.item(&moved.to.key)?.map(|own| !own.needs_repair());
         // The lost members may have resolved the intent, and its home erased the decision. It then ends here as if aborted.
         let is_pending = moves::is_pending(replicas, view, &moved.to)?;
-        if is_intact == Some(false) || is_pending || !moves::has_arrived(replicas, view, &moved)? {
+        let is_missed =
+            !moves::has_arrived(replicas, view, &moved)? || moves::may_have_gone_on(replicas, view, &moved)?;
+        if is_intact == Some(false) || is_pending || is_missed {
             let new_name = (is_same && is_intact != Some(true)).then_some(moved.to.key);
             strays.push(Stray { retained, old_name, new_name, stamp: moved.stamp });
         }

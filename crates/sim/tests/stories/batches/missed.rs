@@ -12,7 +12,7 @@ use oncekv_replication::Command;
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Dice, Shape, ms, secs};
 use oncekv_types::{Action, Fingerprint, Key, Operation, Source, Value};
-use oncekv_wire::{Message, Op};
+use oncekv_wire::{Message, Op, RowKind};
 use std::collections::BTreeSet;
 
 const NAMES: usize = 40;
@@ -205,6 +205,40 @@ fn a_moved_value_gets_its_old_name_if_a_put_that_the_survivor_has_only_logged_ta
         lose(cluster, [leader, other]);
         assert_eq!(value_of(cluster, &name(0)), value);
     });
+}
+
+#[test]
+fn a_value_keeps_a_name_though_the_survivor_has_a_later_put_of_a_name_that_it_has_passed_through() {
+    for keeps_log in [false, true] {
+        tell_on_ranges(3, keeps_log, |cluster| {
+            let ([leader, other, behind], value) = (members(cluster, "front-z"), value_of(cluster, &name(0)));
+            let (between, last) = ("front-20-between", range_of(cluster, "front-z").id);
+            cluster.kill(behind);
+            cluster.sleep(secs(3));
+            rename(cluster, &name(0), between);
+            rename(cluster, between, "front-z");
+            version(cluster.put(leader, between, 100));
+            cluster.sleep(secs(5));
+            // A copy of the middle range gets its items, and none of its other rows.
+            let (middle, mut has_listed_items) = (range_of(cluster, between).id, false);
+            let mut is_copying = false;
+            cluster.script.censor = Some(Box::new(move |sender, receiver, message| match message {
+                Message::Group(it) => receiver == behind && it.range == last && carries(message, |_| true),
+                Message::Call { op: Op::OpenSource { range, .. }, .. } if sender == behind => {
+                    is_copying |= *range == middle;
+                    *range == last
+                }
+                Message::Call { op: Op::ListRows { kind, .. }, .. } if sender == behind => {
+                    has_listed_items |= is_copying && *kind != RowKind::Move.named();
+                    has_listed_items
+                }
+                _ => false,
+            }));
+            cluster.start(behind);
+            lose(cluster, [leader, other]);
+            assert!([&name(0), between, "front-z"].map(|name| value_of(cluster, name)).contains(&value));
+        });
+    }
 }
 
 /// The node leads nothing, and from now on gets nothing of that key's range.
