@@ -132,6 +132,10 @@ impl Planner<'_> {
             let ranges = &self.atlas.ranges;
             let Some((left, right)) = ranges.get(&pairing.left).zip(ranges.get(&pairing.right)) else { continue };
             if !self.fit_together(left, right) {
+                // If it lapsed during a slow move, balance would undo that move, and it would be made again.
+                if !self.range(pairing.mover).route.range.is_settled() && !pairing.is_forced {
+                    self.renew(pairing);
+                }
                 continue;
             }
             let (a, b) = (&left.footprint.homes, &right.footprint.homes);

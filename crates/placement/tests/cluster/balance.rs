@@ -125,3 +125,15 @@ fn emptied_ranges_merge_and_full_ones_stay() {
         assert_eq!((cluster.status().ranges, cluster.status().health), (102, Health::Healthy));
     }
 }
+
+#[test]
+fn balance_does_not_undo_a_slow_move_that_was_made_for_a_merge() {
+    for seed in 0..20 {
+        let layout = Layout { seed, range_bytes: MIB / 2, copy_bytes_per_s: 2000, ..Layout::new(4, 6) };
+        let mut cluster = layout.build();
+        cluster.run(3000);
+        let moves = cluster.costs.moves;
+        cluster.run(1000);
+        assert_eq!(cluster.costs.moves, moves, "seed {seed}: {}", cluster.summary());
+    }
+}
