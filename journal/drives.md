@@ -84,10 +84,7 @@ A drive that is taken off the list is only read. A copy of the data folder remem
 
 ## What is left
 
-- If damage takes the index's last checkpoint, the folder's number goes with it, and its drives look foreign. Checking one blob against a drive would prove it the node's.
-- A file keeps its room until all its damaged blobs are repaired, and repair goes in key order. So a very old copy of a node's only drive may leave no room for the repair.
 - A purge remembers clean files only until the next mount.
-- Nothing leaves the flash during a salvage.
-- A drive that keeps going away for less than `repair.after` is never lost, since each return starts that time anew.
+- During a salvage, blobs move only into the drives' free space, which is about 3% of them once they have aged.
 - The last drive can't be emptied onto the flash, except by losing it.
 - No node of 200 TB has been run. Choosing a file looks at all of its drive's, and finding a lost drive's blobs walks all keys.

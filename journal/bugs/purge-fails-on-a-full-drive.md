@@ -1,9 +1,12 @@
-# A purge fails on a drive whose file system is full (open)
+# A purge failed on a drive whose file system was full
 
-**Found by** seed 7701179 at 20ea50a1, which fails with `not purged`.
+**Found by** seed 7701179 at 20ea50a1, which failed with `not purged`.
 
-**How it shows.** Each attempt ends with "the drive could not be erased", for as long as the file system has no room. So the purge claims nothing that is untrue.
+**How it showed.** Each attempt ended with "the drive could not be erased". The purge claimed nothing that was untrue.
 
-**Cause.** Not traced. We guess that it needs a free block, since each change of a file on a drive lengthens that.
+**Cause.** A file is lengthened by a block before anything in it is zeroed, and that block was allocated. In the seed, the blocks of earlier changes had filled the drive.
 
-**Test.** It has no story yet. The seed changes with any change of schedules.
+**Fix.** The file is lengthened with a hole. We had avoided `ftruncate`, since one that lands late could cut a file. But the drive's lock keeps every later mount out while a call hangs.
+Zeroing may need blocks too, so without room it punches.
+
+**Test.** `the_jobs_of_a_purge_need_no_free_space`, on a full ext4. It needs root.

@@ -77,6 +77,10 @@ impl Disk for Hollow {
         Usage { free_bytes: 1 << 60, ..self.real.usage() }
     }
 
+    fn folder_number(&self) -> u64 {
+        0
+    }
+
     fn witness(&self) -> Option<Witness> {
         self.real.witness()
     }

@@ -45,6 +45,10 @@ impl Disk for Faulty {
         self.inner.usage()
     }
 
+    fn folder_number(&self) -> u64 {
+        0
+    }
+
     fn witness(&self) -> Option<Witness> {
         self.inner.witness()
     }

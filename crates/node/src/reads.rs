@@ -147,7 +147,12 @@ async fn get_stored(
         // After a wait the value may have moved or changed, so the read begins again.
         awaited = Some(memory.take(need, false).await?);
     };
-    if let Some(value) = values(cx, repair, &[&record.item], record.locate_all(&key).collect()).await?.remove(0) {
+    let wanted = Vec::from_iter(record.locate_all(&key));
+    let blobs = match cx.env(|env| env.store.reads_ahead_of(&wanted)) {
+        None | Some(0) => repair.read_or_fetch(wanted).await?,
+        Some(ahead) => Box::pin(read_where_least_busy(cx, repair, &key, &record.item, wanted, ahead)).await?,
+    };
+    if let Some(value) = decode(cx, &[&record.item], blobs).await.remove(0) {
         return Ok(Response::Found { item: record.item, value: Some(value) });
     }
     // Peers keep only current values, so it is lost only if the leader still has this version.
@@ -156,6 +161,23 @@ async fn get_stored(
         let leads = replicas.owner(&key).is_some_and(|replica| replica.group().is_leader());
         Err(if unchanged && leads { Error::Unreadable.into() } else { env.elsewhere(&key) })
     })
+}
+
+/// For an item's blobs, on a drive for which so many reads wait.
+async fn read_where_least_busy(
+    cx: &Cx,
+    repair: &ValueRepair,
+    key: &Key,
+    item: &Item,
+    wanted: Vec<Located>,
+    ahead: u32,
+) -> Served<Vec<Option<Value>>> {
+    if let Some(blobs) = repair.fetch_unless_busy(&wanted, ahead / 2).await? {
+        return Ok(blobs);
+    }
+    // They must be located just now.
+    let record = cx.env(|env| env.store.view().item(key))?.filter(|record| record.item == *item);
+    repair.read_or_fetch(record.ok_or_else(|| cx.elsewhere(key))?.locate_all(key).collect()).await
 }
 
 /// The newest kept version that matches, as of now, and the stamp that its range has now.
@@ -197,9 +219,12 @@ pub fn reading_bytes(item: &Item) -> u64 {
 
 /// The items' values, with `None` for each that no replica can give. `blobs` are all of theirs, located just now.
 pub async fn values(cx: &Cx, repair: &ValueRepair, items: &[&Item], blobs: Vec<Located>) -> Served<Vec<Option<Value>>> {
-    let blobs = repair.read_or_fetch(blobs).await?;
+    Ok(decode(cx, items, repair.read_or_fetch(blobs).await?).await)
+}
+
+async fn decode(cx: &Cx, items: &[&Item], blobs: Vec<Option<Value>>) -> Vec<Option<Value>> {
     if items.iter().all(|item| item.is_plain()) {
-        return Ok(blobs);
+        return blobs;
     }
     let mut blobs = blobs.into_iter();
     let stored = items.iter().map(|item| {
@@ -207,6 +232,6 @@ pub async fn values(cx: &Cx, repair: &ValueRepair, items: &[&Item], blobs: Vec<L
         (Item::clone(item), own)
     });
     let stored: Vec<_> = stored.collect();
-    let decode = move || stored.into_iter().map(|(item, blobs)| oncekv_codec::rebuild(&item, &blobs));
-    Ok(cx.compute_on(Some(items.iter().map(|item| reading_bytes(item)).sum()), move || decode().collect()).await)
+    let rebuild = move || stored.into_iter().map(|(item, blobs)| oncekv_codec::rebuild(&item, &blobs));
+    cx.compute_on(Some(items.iter().map(|item| reading_bytes(item)).sum()), move || rebuild().collect()).await
 }

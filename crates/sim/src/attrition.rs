@@ -111,7 +111,7 @@ impl Cluster {
         self.call_off_drains();
     }
 
-    fn value_of(&mut self, key: &str) -> Value {
+    pub(crate) fn value_of(&mut self, key: &str) -> Value {
         self.eventually("no progress", |cluster| match cluster.get(0, key) {
             Ok(Response::Found { value: Some(value), .. }) => Ok(value),
             other => Err(format!("a get of {key} got {other:?}")),

@@ -27,6 +27,12 @@ pub fn trouble(cluster: &mut Cluster, node: usize, trouble: Trouble) {
     }
 }
 
+/// Often until its node gives it up.
+pub fn keep_failing(cluster: &mut Cluster, node: usize) {
+    let (bay, times) = (cluster.dice.within(cluster.bays()), cluster.dice.within(3..12));
+    cluster.fail_again_and_again(node, bay, times);
+}
+
 /// Something else takes its file system's space.
 pub fn fill(cluster: &mut Cluster, node: usize) {
     // Otherwise the node sees it coming.

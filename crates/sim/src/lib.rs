@@ -14,6 +14,7 @@ mod cluster;
 mod cold_values;
 mod coverage;
 mod crowding;
+mod dead_drive;
 mod dice;
 mod disaster;
 mod disk;

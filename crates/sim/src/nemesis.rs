@@ -45,9 +45,10 @@ const FAULTS: [(&str, u32, Fault); 27] = [
 ];
 
 /// More, for nodes that have drives.
-const DRIVE_FAULTS: [(&str, u32, Fault); 12] = [
+const DRIVE_FAULTS: [(&str, u32, Fault); 13] = [
     ("fault: a drive hangs", 5, |_, cluster, node| drive_faults::trouble(cluster, node, Trouble::Hangs)),
     ("fault: a drive fails", 3, |_, cluster, node| drive_faults::trouble(cluster, node, Trouble::Fails)),
+    ("fault: a drive keeps failing", 1, |_, cluster, node| drive_faults::keep_failing(cluster, node)),
     ("fault: a drive is unmounted", 3, |_, cluster, node| drive_faults::trouble(cluster, node, Trouble::Unmounted)),
     ("fault: a drive is busy", 1, |_, cluster, node| drive_faults::trouble(cluster, node, Trouble::Busy)),
     ("fault: a drive fills up", 2, |_, cluster, node| drive_faults::fill(cluster, node)),

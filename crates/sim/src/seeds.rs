@@ -22,6 +22,7 @@ thread_local! {
 
 /// Kinds of run.
 const TWO_SITES: u32 = 9;
+const DEAD_DRIVE: u32 = 10;
 const MISSED_MOVES: u32 = 11;
 const CROWDING: u32 = 13;
 const LASTING_FAULT: u32 = 14;
@@ -91,12 +92,17 @@ pub fn has_old_witness(seed: u64) -> bool {
 
 /// Whether it has a fault that never ends.
 pub fn has_lasting_fault(seed: u64) -> bool {
-    draw(&mut Dice::new(seed)).1 == LASTING_FAULT
+    draw(&mut Dice::new(seed)).1 == LASTING_FAULT || has_dead_drive(seed)
 }
 
 /// Whether its nodes have drives.
 pub fn has_drives(seed: u64) -> bool {
     dice_for_drives(seed).chance(50)
+}
+
+/// Whether one of those never returns.
+fn has_dead_drive(seed: u64) -> bool {
+    draw(&mut Dice::new(seed)).1 == DEAD_DRIVE && has_drives(seed) && !is_in_oldest_format(seed)
 }
 
 /// They are apart from the others, so that nothing else of a run's shape depends on its drives.
@@ -159,6 +165,9 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         if has_missed_moves(seed) {
             shape.suit_missed_moves(&mut dice);
         }
+        if has_dead_drive(seed) {
+            shape.suit_a_dead_drive();
+        }
         if has_drives(seed) {
             shape.draw_drives(&mut dice_for_drives(seed).fork());
         }
@@ -190,6 +199,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             _ if has_front_ends(seed) => cluster.rampage_with_front_ends(),
             _ if has_two_sites(seed) => cluster.rampage_with_two_sites(),
             7 => cluster.suffer_hidden_damage(),
+            _ if has_dead_drive(seed) => cluster.suffer_a_dead_drive(),
             LASTING_FAULT => cluster.suffer_a_lasting_fault(),
             CROWDING => cluster.suffer_crowding(),
             15 if dice.chance(30) => cluster.suffer_beside_a_last_copy(),

@@ -49,6 +49,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "drive: a deleted value purged",
         "drive: another folder's erased",
         "drive: lost with values",
+        "run: a drive that never returns",
         "fault: a drive hangs",
         "fault: a drive is unmounted",
         "fault: a drive comes back old",

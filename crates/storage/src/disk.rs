@@ -320,6 +320,9 @@ pub trait Disk: Send + Sync {
     /// While it is, the index is merged as eagerly as an idle one. Quick.
     fn set_index_cramped(&self, _is_cramped: bool) {}
 
+    /// Random, and kept apart from the index. The labels of its drives name it.
+    fn folder_number(&self) -> u64;
+
     /// Each path that it watches, as last seen. Quick, even while a drive hangs.
     fn drives(&self) -> Vec<Drive> {
         Vec::new()

@@ -66,7 +66,7 @@ impl Label {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Owner {
-    /// Random. The flash folder's checkpoints have it too.
+    /// See [`Disk::folder_number`](crate::disk::Disk::folder_number). The flash folder's checkpoints have it too.
     #[n(0)]
     pub folder: u64,
     #[n(1)]
@@ -93,11 +93,11 @@ pub enum DriveJob {
     /// which may be `Full`, the file is never appended to again.
     Append(Run),
     /// Writes the runs over dead blocks of a cold file that is at least `lengths.start` long. Then it adds zeros, if the
-    /// file is shorter than `lengths.end`, and syncs it. Adding them changes no byte that the file has by then. It may fail as `Full`.
+    /// file is shorter than `lengths.end`, and syncs it. Only the runs may fail as `Full`: the zeros take no room.
     Refill { file: FileId, runs: Vec<Run>, lengths: Range<u64> },
     /// Durably. A file that is gone already is no failure.
     Remove(FileId),
-    /// Has the regions read as zeros, durably. Their files keep their lengths.
+    /// Has the regions read as zeros, durably. Their files keep their lengths. It needs no free space.
     Zero(Vec<Region>),
     /// Answered by [`Done::Listed`](crate::disk::Done::Listed), with all its cold files.
     List,

@@ -15,7 +15,7 @@ pub fn owns_drive(disk: &dyn Disk, label: &Label) -> Result<bool> {
     let Some(KnownDrives { folder, drives }) = Index::new(disk.tables()).view().checkpoint()?.drives else {
         return Ok(false);
     };
-    Ok(drives.iter().any(|drive| drive.has_label(label, Some(folder))))
+    Ok(drives.iter().any(|drive| drive.has_label(label, folder)))
 }
 
 pub struct Devices<'a> {
@@ -26,7 +26,7 @@ pub struct Devices<'a> {
 
 impl<'a> Devices<'a> {
     pub fn find(disk: &'a dyn Disk, known: Option<&KnownDrives>) -> Self {
-        let (folder, drives) = (known.map(|known| known.folder), known.map_or(&[][..], |known| &known.drives));
+        let (folder, drives) = known.map_or((0, &[][..]), |known| (known.folder, &known.drives));
         drives.iter().filter(|drive| !drive.path.is_empty()).for_each(|drive| disk.watch_drive(&drive.path, true));
         let found = Vec::from_iter(disk.drives().into_iter().filter_map(|path| path.mount.ok()));
         let mounts = drives.iter().map(|drive| {

@@ -69,6 +69,9 @@ pub enum Op {
     /// `Values`, each `None` unless it is the key's current version at the callee, and intact. Or `ValuesAtHand`.
     #[n(4)]
     Fetch(#[n(0)] Vec<(Key, Version)>),
+    /// Format 7. The same, but it gives none if more reads than this wait for a drive that has one of them.
+    #[n(210)]
+    FetchUnlessBusy(#[n(0)] Vec<(Key, Version)>, #[n(1)] u32),
     /// `Part`. Takes a snapshot of all that the callee leads within the span, and puts off those ranges' commits.
     #[n(5)]
     OpenPart {

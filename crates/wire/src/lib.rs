@@ -94,6 +94,9 @@ pub struct Vitals {
     /// Format 7.
     #[n(17)]
     pub presence: Option<oncekv_types::PresenceId>,
+    /// Format 7. One of its drives is away or lost.
+    #[n(18)]
+    pub lacks_drive: Option<bool>,
 }
 
 /// The cluster's life since its disks may last have gone back to copies: since all its nodes were down, or an admin vouched for one.

@@ -50,6 +50,7 @@ pub(crate) const INDEX: &str = "index";
 const WARM_KEYS_PER_THREAD: usize = 32;
 
 pub struct RealDisk {
+    id: DiskId,
     folder: PathBuf,
     files: Files,
     drives: Drives,
@@ -81,6 +82,7 @@ impl RealDisk {
         let pool = |name, threads| Pool::new(name, threads).map_err(|error| DiskError::Io(error.to_string()));
         let ballast = Arc::new(Ballast::open(folder).map_err(failed)?);
         let disk = Self {
+            id,
             folder: folder.into(),
             files: Files::new(folder, true)?,
             drives,
@@ -332,6 +334,10 @@ impl Disk for RealDisk {
 
     fn set_index_cramped(&self, is_cramped: bool) {
         self.index.set_cramped(is_cramped);
+    }
+
+    fn folder_number(&self) -> u64 {
+        self.id.0 as u64
     }
 
     fn drives(&self) -> Vec<Drive> {

@@ -51,6 +51,10 @@ impl Disk for StoppedDisk {
         Usage::default()
     }
 
+    fn folder_number(&self) -> u64 {
+        self.id.0 as u64
+    }
+
     fn drives(&self) -> Vec<Drive> {
         self.drives.report()
     }

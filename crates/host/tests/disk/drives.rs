@@ -11,7 +11,9 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use std::{
     fs,
-    path::PathBuf,
+    io::Write,
+    path::{Path, PathBuf},
+    process::Command,
     sync::{Arc, mpsc::channel},
     thread::sleep,
     time::{Duration, Instant},
@@ -128,6 +130,48 @@ fn gets_and_scans_read_what_was_written_last() {
     rig.run(mount, DriveJob::Remove(file(0))).unwrap();
     let Done::Listed(found) = rig.disk.run(Job::OnDrive(mount.id, DriveJob::List)) else { panic!() };
     assert_eq!(Vec::from_iter(found.iter().map(|it| (it.file, it.len_bytes))), [(file(1), files[1].len() as u64)]);
+}
+
+/// A small ext4 on a loop device.
+struct SmallFileSystem(PathBuf);
+
+impl SmallFileSystem {
+    fn mount_at(path: &Path) -> Self {
+        let script = r#"truncate -s 16M "$0.img" && mkfs.ext4 -q -m0 -b4096 "$0.img" && mount -o loop "$0.img" "$0""#;
+        assert!(Command::new("sh").args(["-c", script]).arg(path).status().unwrap().success());
+        Self(path.into())
+    }
+}
+
+impl Drop for SmallFileSystem {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[test]
+fn the_jobs_of_a_purge_need_no_free_space() {
+    if !rustix::process::getuid().is_root() {
+        return;
+    }
+    let rig = Rig::new();
+    let _mounted = SmallFileSystem::mount_at(&rig.config.drives[2]);
+    init_drive(&rig.config, &rig.config.drives[2], false).unwrap();
+    let mount = rig.mount(2);
+    let blocks = (0..).take_while(|at| rig.run(mount, append_block(0, at * BLOCK)).is_ok()).take(64).count();
+    let mut hog = fs::File::create(rig.config.drives[2].join("hog")).unwrap();
+    while hog.write_all(&[1; BLOCK]).is_ok() {}
+    hog.sync_all().unwrap();
+    while hog.write_all(&[1; BLOCK]).is_ok() {}
+
+    let lengths = (blocks * BLOCK) as u64..((blocks + 1) * BLOCK) as u64;
+    rig.run(mount, DriveJob::Refill { file: file(0), runs: Vec::new(), lengths: lengths.clone() }).unwrap();
+    // The block that has just been added comes first, before any other might be given back.
+    let dead = (0..=blocks).rev().step_by(2).map(|at| region(0, at * BLOCK, BLOCK));
+    rig.run(mount, DriveJob::Zero(dead.collect())).unwrap();
+    let left = fs::read(rig.path(2, 0)).unwrap();
+    assert_eq!(left.len() as u64, lengths.end);
+    assert!(left.chunks(BLOCK).enumerate().all(|(at, block)| block.starts_with(b"value") == (at % 2 == 1)));
 }
 
 #[test]

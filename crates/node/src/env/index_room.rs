@@ -25,6 +25,13 @@ impl Env {
         self.store.index_is_short().then(|| ShortIndex { awaits_merge: self.store.index_awaits_merge() })
     }
 
+    /// A follower that lacks a drive may be full for that reason alone. Like one that is down it sets no limit, if the others make a majority.
+    fn limiting_voters(&self, range: &Descriptor) -> impl Iterator<Item = NodeId> {
+        let lacks_drive = |node| node != self.id && self.peers.lacks_drive(node);
+        let is_needed = move || !range.has_quorum(|node| self.peers.vitals(node).is_some() && !lacks_drive(node));
+        range.voters().filter(move |&node| !lacks_drive(node) || is_needed())
+    }
+
     /// The worst among the voters that are up, if any is short of room.
     pub fn short_index_in(&self, range: &Descriptor) -> Option<ShortIndex> {
         let of = |node| match node == self.id {
@@ -32,7 +39,7 @@ impl Env {
             // One whose disk has stalled may never end its merge.
             false => self.peers.vitals(node).filter(|vitals| !vitals.stalled)?.short_index,
         };
-        range.voters().filter_map(of).max_by_key(|short| short.awaits_merge)
+        self.limiting_voters(range).filter_map(of).max_by_key(|short| short.awaits_merge)
     }
 
     /// What this leader may still send the node, by its last report. A node that is down or stalled sets no limit.
@@ -43,7 +50,7 @@ impl Env {
 
     /// What an entry may cost, if it is to be proposed at once.
     pub fn spare_row_bytes(&self, range: &Descriptor) -> u64 {
-        range.voters().map(|node| self.row_share_at(node)).fold(self.store.spare_row_bytes(), u64::min)
+        self.limiting_voters(range).map(|node| self.row_share_at(node)).fold(self.store.spare_row_bytes(), u64::min)
     }
 
     /// Whether a batch that holds so much of the node's index can end. Its own sections would otherwise wait for each other.
@@ -93,8 +100,10 @@ impl Env {
         let by_others_bytes = (LEADERS - 1) * unreported.sent_bytes().min(lost_bytes);
         if node == self.id {
             let [at_best, left] = self.store.growth_prospects();
-            let is_fullest =
-                range.voters().filter_map(|it| self.reported_spare_bytes(it)).any(|it| is_fuller(own_bytes, it));
+            let is_fullest = self
+                .limiting_voters(range)
+                .filter_map(|it| self.reported_spare_bytes(it))
+                .any(|it| is_fuller(own_bytes, it));
             return Some([at_best, left.saturating_sub(if is_fullest { by_others_bytes } else { 0 })]);
         }
         let report = self.limiting_report(node).filter(|it| is_fuller(it.spare_bytes, own_bytes))?;
@@ -109,7 +118,8 @@ impl Env {
 
     /// What the markers of one step of a prefix delete should keep to.
     pub fn spare_growth_bytes(&self, range: &Descriptor) -> u64 {
-        let least = range.voters().filter_map(|node| Some(self.growth_prospects_at(range, node)?[0])).min();
+        let least =
+            self.limiting_voters(range).filter_map(|node| Some(self.growth_prospects_at(range, node)?[0])).min();
         least.unwrap_or(0).max(self.most_advanced_bytes())
     }
 
@@ -119,7 +129,7 @@ impl Env {
             Some([_, left]) if bytes > left => Room::Soon,
             _ => Room::Now,
         };
-        range.voters().filter(|_| bytes > 0).map(at).max().unwrap_or(Room::Now)
+        self.limiting_voters(range).filter(|_| bytes > 0).map(at).max().unwrap_or(Room::Now)
     }
 
     /// Whether each voter that is up has room for one more blob, be it stored or borrowed. `admitted_bytes` are of blobs that
@@ -132,7 +142,7 @@ impl Env {
             let (Some(spare_bytes), unreported) = (spare(node), self.peers.unreported(node)) else { return Room::Now };
             let lost_bytes = unreported.lost_bytes(level);
             let (reported_bytes, others_bytes) = match node == self.id {
-                true => (own_bytes + lost_bytes, range.voters().filter_map(spare).fold(0, u64::max)),
+                true => (own_bytes + lost_bytes, self.limiting_voters(range).filter_map(spare).fold(0, u64::max)),
                 false => (
                     spare_bytes.saturating_sub(unreported.lacking_bytes),
                     own_bytes.saturating_add_signed(unreported.lost_since_report(level)),
@@ -147,7 +157,7 @@ impl Env {
                 () => Room::Now,
             }
         };
-        range.voters().map(at).max().unwrap_or(Room::Now)
+        self.limiting_voters(range).map(at).max().unwrap_or(Room::Now)
     }
 
     /// Whether to propose an entry. With [`Room::Now`], [`Env::promise`] must come before it is.
@@ -158,7 +168,7 @@ impl Env {
         }
         let promised_bytes = self.store.ledger().promised_to(range.id).row_bytes;
         let mut must_wait = false;
-        for (node, vitals) in range.voters().filter_map(|node| Some((node, self.peers.vitals(node)?))) {
+        for (node, vitals) in self.limiting_voters(range).filter_map(|node| Some((node, self.peers.vitals(node)?))) {
             let (unreported, is_own) = (self.peers.unreported(node), node == self.id);
             // Its report says nothing of the entries that it has not taken.
             let has_backlog = !is_own && !vitals.stalled && vitals.row_room_bytes.is_some_and(|it| it < promised_bytes);

@@ -1,5 +1,6 @@
 //! How a replica gets what the log can't give it: a whole range's difference, or single values.
 
+mod busy_drives;
 mod catch_up;
 mod contest;
 mod fill;

@@ -80,6 +80,7 @@ impl ValueRepair {
             replicas.iter().any(|it| it.group().is_standing_in() || (!it.is_complete() && lacks_copy(it)))
                 || env.store.unreachable_bytes() > env.store.away_bytes();
         env.peers.set_behind(is_behind);
+        env.peers.set_lacks_drive(env.store.lacks_drive());
         let is_allowed = env.formats.active() >= Format::SEVENTH;
         env.store.set_drive_policy(DrivePolicy { is_allowed, lost_after: Some(env.settings.repair_after) });
         env.store.set_duty(Duty { leads, is_behind, is_repairing, hurry });
@@ -109,8 +110,8 @@ impl ValueRepair {
         })
     }
 
-    /// Serves [`Op::Fetch`].
-    pub async fn lend(&self, wanted: Vec<(Key, Version)>) -> Served<Reply> {
+    /// Serves [`Op::Fetch`] and [`Op::FetchUnlessBusy`].
+    pub async fn lend(&self, wanted: Vec<(Key, Version)>, most_ahead: u32) -> Served<Reply> {
         self.cx.unless_stalled(self.cx.warm(wanted.iter().map(|(key, _)| key))).await??;
         let look = || {
             self.cx.with(|replicas, env| {
@@ -125,6 +126,9 @@ impl ValueRepair {
                 .unless_stalled(self.old_keys.search_near(&self.cx, &wanted[first_gap].0, names.collect()))
                 .await??;
             found = look()?;
+        }
+        if self.cx.env(|env| env.store.reads_ahead_of(found.iter().flatten())) > Some(most_ahead) {
+            return Ok(Reply::ValuesAtHand(vec![None; wanted.len()]));
         }
         let reading = self.cx.env(|env| env.store.read(found.iter().flatten().cloned().collect()));
         let mut read = self.cx.unless_stalled(self.cx.values(reading)).await?.into_iter();
@@ -159,14 +163,12 @@ impl ValueRepair {
     /// Values of one range, from this disk or else from its other members. They must have been located just now.
     pub async fn read_or_fetch(&self, wanted: Vec<Located>) -> Served<Vec<Option<Value>>> {
         let reading = self.cx.env(|env| env.store.read(wanted.clone()));
-        let mut values = self.cx.values(reading).await;
+        let mut values = match wanted.iter().any(Located::is_on_drive) {
+            true => Box::pin(self.read_hedged(reading, &wanted)).await?,
+            false => self.cx.values(reading).await,
+        };
         let Some(first_gap) = values.iter().position(Option::is_none) else { return Ok(values) };
-        let mut lenders = self.lenders(&wanted[first_gap].key);
-        // A drive's worth of reads would keep one peer's drives busy, and leave the other's idle.
-        if wanted[first_gap].is_on_drive() && lenders.len() > 1 && self.cx.env(|env| env.rng.random()) {
-            lenders.swap(0, 1);
-        }
-        for node in lenders {
+        for node in self.lenders_in_turn(&wanted[first_gap]) {
             if values.iter().any(Option::is_none) {
                 survive(self.fetch(node, &wanted, &mut values).await)?;
             }
@@ -272,6 +274,15 @@ impl ValueRepair {
             let members = members.iter().map(|member| member.node);
             members.chain(former).filter(|&node| node != env.id && env.peers.is_up(node)).collect()
         })
+    }
+
+    /// The same. But a drive's worth of reads would keep one peer's drives busy, and leave the other's idle.
+    pub(super) fn lenders_in_turn(&self, blob: &Located) -> Vec<NodeId> {
+        let mut lenders = self.lenders(&blob.key);
+        if blob.is_on_drive() && lenders.len() > 1 && self.cx.env(|env| env.rng.random()) {
+            lenders.swap(0, 1);
+        }
+        lenders
     }
 
     /// A call whose answer has about `bytes` of values. A late answer is thrown away, and takes the link all the same. So

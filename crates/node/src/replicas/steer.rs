@@ -29,6 +29,8 @@ const DAMAGED_ASIDE_TICKS: u64 = 50;
 
 /// A hand-over that fails holds up the range's writes for a second, so one that is not ordered is tried only this often.
 const YIELD_EVERY_TICKS: u64 = 25;
+/// With room for less than one part in so many of what it holds.
+const NEARLY_FULL_PARTS: u64 = 8;
 const MERGE_STUCK_AFTER: Duration = Duration::from_secs(2);
 
 /// Call each tick, for a range that this node leads.
@@ -80,8 +82,10 @@ fn yield_to_better(replicas: &mut Replicas, env: &Env, range: RangeId) {
     let own = peers.broken_links(env.id);
     let merger = better_merger(replica, env);
     // Without its drive it may run out of room, and would then refuse puts that the others could store.
-    let is_hampered = peers.own().is_behind || env.store.unreachable_bytes() > 0;
-    let relieves = |node| replica.group.is_standing_in() || (is_hampered && peers.is_fit_to_lead(node));
+    let is_nearly_full = env.store.spare_bytes() < env.store.used_bytes() / NEARLY_FULL_PARTS;
+    let misses_drive = env.store.unreachable_bytes() > 0 || (peers.lacks_drive(env.id) && is_nearly_full);
+    let is_better_off = |node| peers.own().is_behind || (misses_drive && !peers.lacks_drive(node));
+    let relieves = |node| replica.group.is_standing_in() || (is_better_off(node) && peers.is_fit_to_lead(node));
     let does_better = |node| (Some(node) == merger || relieves(node)) && is_as_reachable(env, node);
     let to = successor_among(replica, env, |node| peers.broken_links(node) < own || does_better(node));
     if let Some(to) = to.filter(|_| replica.may_steer(env.now.moment)) {

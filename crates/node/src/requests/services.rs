@@ -140,8 +140,9 @@ impl Services {
             Op::Locate(key) => Err(self.router.answer_locate(&key).await),
             Op::Fetch(wanted) => {
                 wanted.first().into_iter().for_each(|(key, _)| self.snapshots.keep(from, key));
-                Box::pin(self.repair.lend(wanted)).await
+                Box::pin(self.repair.lend(wanted, u32::MAX)).await
             }
+            Op::FetchUnlessBusy(wanted, most_ahead) => Box::pin(self.repair.lend(wanted, most_ahead)).await,
             Op::Leads(span) => {
                 crate::reads::await_own_disk(&self.cx, &span).await?;
                 Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span))))

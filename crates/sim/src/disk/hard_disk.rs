@@ -61,7 +61,7 @@ impl HardDisk {
             DriveJob::Refill { file, runs, lengths } => {
                 runs.iter().for_each(|run| self.write(run, usize::MAX));
                 let more_bytes = lengths.end.saturating_sub(self.len_bytes(*file).expect("it is long enough"));
-                if more_bytes > room_bytes.saturating_sub(self.used_bytes()) {
+                if !runs.is_empty() && more_bytes > room_bytes.saturating_sub(self.used_bytes()) {
                     return Done::Failed(DiskError::Full);
                 }
                 let blocks = &mut self.files.get_mut(file).expect("it is long enough").blocks;

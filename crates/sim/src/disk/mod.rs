@@ -103,6 +103,10 @@ impl Disk for SimDisk {
         self.media().tick(is_cramped);
     }
 
+    fn folder_number(&self) -> u64 {
+        self.media().lineage
+    }
+
     fn drives(&self) -> Vec<Drive> {
         let (bays, media) = (self.bays(), self.media());
         let drive = |(at, (bay, disk)): (usize, (&Bay, &HardDisk))| {

@@ -3,7 +3,7 @@
 use crate::{fill, members, tell, version};
 use oncekv_service::{Health, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, Trouble, ms, secs};
-use oncekv_types::{DriveState, Error, Form, NodeId};
+use oncekv_types::{DriveState, Error, Form, Key, NodeId, Space};
 use oncekv_wire::{Body, Message, Op};
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
@@ -69,6 +69,27 @@ fn while_a_drive_hangs_gets_go_to_peers_and_no_put_or_start_waits() {
 }
 
 #[test]
+fn neither_a_get_nor_a_scan_waits_long_for_a_drive_that_has_yet_to_count_as_hung() {
+    for is_scan in [false, true] {
+        tell(cold(3, secs(600)), |cluster| {
+            put_cold_values(cluster, KEYS);
+            let [leader, ..] = members(cluster, &Load::key(0));
+            cluster.shape.drives.probe_every = secs(60);
+            cluster.sleep(secs(2));
+            cluster.trouble_drive(leader, 0, Some(Trouble::Hangs));
+            let began = cluster.now;
+            if is_scan {
+                _ = cluster.scan_all(leader).unwrap()
+            } else {
+                get_all(cluster, leader)
+            }
+            assert!(cluster.now - began < ms(1500), "it took {:?}", cluster.now - began);
+            cluster.shape.drives.probe_every = secs(1);
+        });
+    }
+}
+
+#[test]
 fn while_a_drive_is_away_only_its_own_node_may_stop_and_its_return_copies_nothing() {
     for place in 0..2 {
         tell(cold(3, secs(600)), |cluster| {
@@ -99,6 +120,49 @@ fn puts_go_on_while_a_former_leaders_drive_is_away_and_its_flash_is_full() {
         let [leader, other, _] = members(cluster, &Load::key(0));
         unmount(cluster, leader);
         fill(cluster, other, KEYS..KEYS + 300, 20_000);
+    });
+}
+
+#[test]
+fn puts_go_on_though_the_loss_of_a_drive_has_left_one_node_full() {
+    // In the first, the lost values fit on what is left, and later ones don't.
+    for (keys, place) in [(KEYS, 0), (KEYS, 1), (700, 0)] {
+        let mut shape = cold(3, secs(5));
+        shape.settings.storage = Shape::tiny().settings.storage;
+        (shape.settings.storage.cold.sweep_above_percent, shape.settings.storage.cold.sweep_to_percent) = (0, 0);
+        tell(shape, |cluster| {
+            put_cold_values(cluster, keys);
+            let lacking = members(cluster, &Load::key(0))[place];
+            unmount(cluster, lacking);
+            cluster.sleep(secs(20));
+            for number in keys..keys + 300 {
+                version(cluster.put(number % 3, &Load::key(number), 20_000));
+                cluster.sleep(ms(50));
+            }
+            assert!(cluster.metrics(lacking).disk.full && cluster.drives(lacking)[0].state == DriveState::Lost);
+            let blank = cluster.blank_drive();
+            cluster.lose_drive(lacking, 0, blank);
+            cluster.trouble_drive(lacking, 0, None);
+            cluster.wait_until_healthy();
+        });
+    }
+}
+
+#[test]
+fn gets_that_meet_on_the_leaders_drive_are_spread_over_the_replicas() {
+    tell(cold(3, secs(600)), |cluster| {
+        put_cold_values(cluster, KEYS);
+        cluster.shape.drives.job_time = ms(50)..ms(60);
+        let [leader, ..] = members(cluster, &Load::key(0));
+        let read_bytes = |cluster: &Cluster| [0, 1, 2].map(|node| cluster.drives(node)[0].read_bytes_total);
+        let before = read_bytes(cluster);
+        for number in 0..KEYS {
+            cluster.submit(leader, Request::Get { key: Key::new(Space::User, &Load::key(number)), value: true });
+            cluster.sleep(ms(5));
+        }
+        cluster.sleep(secs(2));
+        let reads = Vec::from_iter(read_bytes(cluster).into_iter().zip(before).map(|(now, then)| (now - then) / 8192));
+        assert!(reads.iter().all(|&count| count >= 4) && reads.iter().sum::<u64>() == KEYS as u64, "{reads:?}");
     });
 }
 

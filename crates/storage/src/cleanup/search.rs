@@ -55,13 +55,27 @@ pub struct Tenants {
     left: VecDeque<Live>,
     /// Their keys no longer had them. They have died since the listing, or passed to other keys.
     missed: BTreeSet<Extent>,
+    /// Whether those that are listed for repair come too.
+    takes_listed: bool,
     pub has_damage: bool,
 }
 
 impl Tenants {
     pub fn new(index: &Index, id: SegmentId, in_key_order: bool) -> Self {
         let (left, missed) = Default::default();
-        Self { id, in_key_order, unlisted: Some(index.segment(id)), left, missed, has_damage: false }
+        Self {
+            id,
+            in_key_order,
+            unlisted: Some(index.segment(id)),
+            left,
+            missed,
+            takes_listed: false,
+            has_damage: false,
+        }
+    }
+
+    pub fn with_those_listed_for_repair(self, takes_listed: bool) -> Self {
+        Self { takes_listed, ..self }
     }
 
     pub fn has_more(&self) -> bool {
@@ -98,7 +112,7 @@ impl Tenants {
                 self.missed.extend((!is_current).then_some(extent));
                 continue;
             };
-            if blob.slot.damaged {
+            if blob.slot.damaged && !self.takes_listed {
                 self.has_damage = true;
             } else if first_extent_in(self.id, &blob) == extent {
                 bytes += disk_bytes([&blob]);

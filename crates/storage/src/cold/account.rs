@@ -4,8 +4,10 @@
 
 use super::{
     Context,
+    lapses::Lapses,
     purge::Purge,
     refill::{Refill, survey},
+    ruins::Ruins,
     write::Write,
 };
 use crate::{
@@ -48,6 +50,8 @@ pub(super) enum Errand {
     /// For its purge if it has one, and else for its refill.
     Survey(SegmentId, Output<Result<Holes>>),
     Zero(SegmentId),
+    /// Whether the file has no intact blob.
+    Check(SegmentId, Output<Result<bool>>),
 }
 
 pub struct Account {
@@ -67,6 +71,7 @@ pub struct Account {
     /// While it has no mount.
     pub(super) problem: DriveProblem,
     pub(super) away_since: Moment,
+    pub(super) lapses: Lapses,
     pub(super) rests_until: Moment,
     /// With `listings` as it began.
     errand: Option<(u64, Errand)>,
@@ -77,6 +82,9 @@ pub struct Account {
     /// Files that no account lists, with their lengths.
     pub(super) unknown: BTreeMap<FileId, u64>,
     unknown_bytes: u64,
+    pub(super) ruins: Ruins,
+    /// It has no intact blob, and is removed next.
+    ruined: Option<SegmentId>,
     /// Once one may go they all do, so that the drive gets its share of the writes.
     drops_unknown: bool,
     pub(super) purge: Option<Purge>,
@@ -99,6 +107,7 @@ impl Account {
             is_leaving: false,
             problem: DriveProblem::Starting,
             away_since: now,
+            lapses: Lapses::default(),
             rests_until: now,
             errand: None,
             write: None,
@@ -106,6 +115,8 @@ impl Account {
             open: [None; 2],
             unknown: BTreeMap::new(),
             unknown_bytes: 0,
+            ruins: Ruins::default(),
+            ruined: None,
             drops_unknown: false,
             purge: None,
             purge_steps: 0,
@@ -140,8 +151,10 @@ impl Account {
         self.errand.is_some() || self.write.is_some()
     }
 
-    pub fn set_mount(&mut self, mount: Option<Mount>, now: Moment) {
-        if self.mount.map(|it| it.id) != mount.map(|it| it.id) {
+    pub fn set_mount(&mut self, mount: Option<Mount>, lost_after: Option<Duration>, now: Moment) {
+        let has_changed = self.mount.map(|it| it.id) != mount.map(|it| it.id);
+        self.lapses.note(has_changed, mount.is_some(), lost_after, now);
+        if has_changed {
             if std::mem::take(&mut self.is_compared) {
                 tracing::warn!(path = self.known.path, "a drive is away; its values are read from peers");
                 self.away_since = now;
@@ -155,6 +168,7 @@ impl Account {
     /// Nothing is written to it until then.
     pub(super) fn list_again(&mut self) {
         (self.needs_listing, self.listings, self.open, self.refill) = (true, self.listings + 1, [None; 2], None);
+        (self.ruins, self.ruined) = Default::default();
     }
 
     /// Nothing more is written to the file.
@@ -219,7 +233,8 @@ impl Account {
 
     /// Begins its next errand, if it has one.
     pub fn tend(&mut self, folder: u64, removal: Removal, cx: &mut Context) {
-        let Some(mount) = self.mount.filter(|_| self.errand.is_none() && cx.now >= self.rests_until) else { return };
+        let is_free = self.errand.is_none() && cx.now >= self.rests_until && !self.lapses.are_too_many();
+        let Some(mount) = self.mount.filter(|_| is_free) else { return };
         if self.saved.as_ref().is_none_or(|saved| self.known.next_file + FILES_AHEAD / 2 > saved.next_file)
             && self.known.next_file + FILES_AHEAD <= FILES_ON_A_DRIVE
         {
@@ -241,6 +256,8 @@ impl Account {
         } else if let Some(file) = self.next_to_remove(&cx.space.cold) {
             file.segment().into_iter().for_each(|id| self.close(id));
             Some((Errand::Remove(file), Some(DriveJob::Remove(file))))
+        } else if let Some((id, is_ruined)) = self.ruins.check_next(cx) {
+            Some((Errand::Check(id, is_ruined), None))
         } else if let Some(id) = self.refill.as_ref().filter(|it| !it.is_surveyed()).map(|it| it.id) {
             Some((Errand::Survey(id, survey(id, cx)), None))
         } else {
@@ -271,14 +288,14 @@ impl Account {
     fn next_to_remove(&self, files: &ColdFiles) -> Option<FileId> {
         let emptied = files.on(self.known.number).and_then(Segments::emptied).filter(|&id| !self.is_writing_to(id));
         let unknown = self.unknown.keys().next().copied().filter(|_| self.drops_unknown);
-        emptied.map(FileId::Segment).or(unknown).filter(|_| !self.known.is_ahead)
+        self.ruined.or(emptied).map(FileId::Segment).or(unknown).filter(|_| !self.known.is_ahead)
     }
 
     /// Returns whether blobs have become unreadable that were not. It fails only if the index can't be read.
     pub fn on_errand(&mut self, done: Done, cx: &mut Context) -> Result<bool> {
         let (listings, errand) = self.errand.take().expect("one was started");
         match (errand, done) {
-            (Errand::Survey(..), Done::Failed(error)) => return Err(error),
+            (Errand::Survey(..) | Errand::Check(..), Done::Failed(error)) => return Err(error),
             (Errand::Zero(id), Done::Failed(error)) => self.on_failed_change(id, &error, cx),
             (_, Done::Failed(error)) => self.on_failure(&error, cx),
             // The next listing shows what it has done.
@@ -301,6 +318,7 @@ impl Account {
                 _ => {}
             },
             (Errand::Zero(_), _) => {}
+            (Errand::Check(id, is_ruined), _) => self.ruined = is_ruined.take()?.then_some(id),
         }
         self.note_step();
         Ok(false)
@@ -317,7 +335,12 @@ impl Account {
         self.unknown_bytes -= bytes;
         if let Some(id) = file.segment().filter(|&id| files.get(id).is_some()) {
             bytes += u64::from(files[id].backed);
-            files.remove(id);
+            if self.ruined.take_if(|ruined| *ruined == id).is_some() {
+                files.set_state(id, State::Gone);
+                files.set_backed(id, 0);
+            } else {
+                files.remove(id);
+            }
             self.doubted.remove(&id);
         }
         self.mount.iter_mut().for_each(|mount| mount.free_bytes += bytes);

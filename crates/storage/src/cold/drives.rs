@@ -28,15 +28,15 @@ pub const SHORT_PERCENT: u64 = 5;
 pub struct DrivePolicy {
     /// Whether format 7 is active. Until then no drive is taken into use.
     pub is_allowed: bool,
-    /// A drive that has been away this long is lost. With `None` it is waited for.
+    /// A drive that has been away this long is lost, and so is one that has come and gone for this long. With `None` it is waited for.
     pub lost_after: Option<Duration>,
 }
 
 pub struct Drives {
     pub policy: DrivePolicy,
-    /// `None` until it first takes a drive. It then gets `fresh_folder`.
-    folder: Option<u64>,
-    fresh_folder: u64,
+    folder: u64,
+    /// Until it has had a drive, its checkpoints say nothing of any.
+    has_had_one: bool,
     pub(super) accounts: Vec<Account>,
     /// As of the last look.
     paths: Vec<Drive>,
@@ -89,21 +89,23 @@ impl DriveRoom {
 }
 
 impl Drives {
-    /// `fresh_folder` is random.
-    pub fn load(known: Option<KnownDrives>, files: &ColdFiles, fresh_folder: u64, now: Moment) -> Self {
-        let (folder, mut drives) = known.map_or((None, Vec::new()), |known| (Some(known.folder), known.drives));
+    /// `folder` is the disk's number. It still tells which drives are the node's once damage has taken the checkpoint.
+    pub fn load(known: Option<KnownDrives>, files: &ColdFiles, folder: u64, now: Moment) -> Self {
+        let has_had_one = known.is_some() || files.live_bytes() > 0;
+        let (folder, mut drives) = known.map_or((folder, Vec::new()), |known| (known.folder, known.drives));
         for (number, _) in files.iter().filter(|(_, files)| files.totals().live > 0) {
             if drives.iter().all(|drive| drive.number != number) {
-                drives.push(KnownDrive { is_lost: folder.is_none(), ..KnownDrive::new(number) });
+                drives.push(KnownDrive::new(number));
             }
         }
         let accounts = drives.into_iter().map(|known| Account::new(known, now)).collect();
         let (policy, paths, watched) = Default::default();
-        Self { policy, folder, fresh_folder, accounts, paths, watched }
+        Self { policy, folder, has_had_one, accounts, paths, watched }
     }
 
     pub fn to_save(&self) -> Option<KnownDrives> {
-        Some(KnownDrives { folder: self.folder?, drives: self.accounts.iter().map(Account::to_save).collect() })
+        let drives = self.accounts.iter().map(Account::to_save).collect();
+        self.has_had_one.then_some(KnownDrives { folder: self.folder, drives })
     }
 
     pub fn on_checkpoint(&mut self, saved: Option<&KnownDrives>) {
@@ -146,8 +148,9 @@ impl Drives {
         if self.policy.is_allowed {
             (0..self.paths.len()).for_each(|at| self.take_into_use(at, cx));
         }
-        for drive in self.accounts.iter_mut().filter(|drive| drive.mount.is_none()) {
-            if self.policy.lost_after.is_some_and(|after| cx.now - drive.away_since >= after) {
+        for drive in &mut self.accounts {
+            let is_overdue = self.policy.lost_after.is_some_and(|after| cx.now - drive.away_since >= after);
+            if (is_overdue && drive.mount.is_none()) || drive.lapses.are_too_many() {
                 drive.lose(cx);
             }
         }
@@ -170,13 +173,14 @@ impl Drives {
         let path = found.map(|(path, _)| path).or(self.paths.iter().find(|path| path.path == account.known.path));
         let is_unseen = self.paths.iter().any(|path| path.mount == Err(Absence::Unseen));
         let problem = match path {
+            _ if found.is_some() && account.lapses.are_too_many() => DriveProblem::Failed("it keeps going away".into()),
             _ if found.is_some() || is_unseen => DriveProblem::Starting,
             Some(path) => self.problem_at(path),
             None => DriveProblem::Unlabelled,
         };
         let account = &mut self.accounts[at];
         (account.problem, account.is_leaving) = (problem, path.is_none_or(|path| !path.is_listed));
-        account.set_mount(found.map(|(_, mount)| mount), cx.now);
+        account.set_mount(found.map(|(_, mount)| mount), self.policy.lost_after, cx.now);
         account.note_capacity(&cx.space.cold);
         if let Some((path, mount)) = found
             && (account.known.path != path.path || account.known.id.is_none())
@@ -196,7 +200,7 @@ impl Drives {
             };
         };
         match self.accounts.iter().find(|drive| drive.known.has_label(&mount.label, self.folder)) {
-            _ if mount.label.owner.is_some_and(|owner| Some(owner.folder) != self.folder) => DriveProblem::Foreign,
+            _ if mount.label.owner.is_some_and(|owner| owner.folder != self.folder) => DriveProblem::Foreign,
             Some(drive) if drive.mount.is_some_and(|own| own.id != mount.id) => DriveProblem::Duplicate,
             Some(_) => DriveProblem::Replaced,
             None if path.is_listed => DriveProblem::Starting,
@@ -220,7 +224,7 @@ impl Drives {
         replaced.for_each(|drive| drive.lose(cx));
         let (id, path) = (Some(mount.label.id), path.path.clone());
         self.accounts.push(Account::new(KnownDrive { id, path, ..KnownDrive::new(number) }, cx.now));
-        self.folder.get_or_insert(self.fresh_folder);
+        self.has_had_one = true;
         self.find(self.accounts.len() - 1, cx);
         cx.checkpoints.request();
     }
@@ -240,9 +244,12 @@ impl Drives {
     }
 
     pub fn tend(&mut self, removal: Removal, cx: &mut Context) {
-        if let Some(folder) = self.folder {
-            self.accounts.iter_mut().for_each(|drive| drive.tend(folder, removal, cx));
-        }
+        self.accounts.iter_mut().for_each(|drive| drive.tend(self.folder, removal, cx));
+    }
+
+    /// Whether any is away or lost, and not just about to be up.
+    pub fn lack_one(&self, now: Moment) -> bool {
+        self.accounts.iter().any(|drive| drive.state() != DriveState::Up && !drive.is_starting(now))
     }
 
     pub fn are_starting(&self, now: Moment) -> bool {

@@ -12,6 +12,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | [`drives`], [`account`] | Finds each drive, compares its files with the accounts, and removes them |
+//! | [`lapses`], [`ruins`] | Give up a drive that keeps going away, and a file that has no intact blob |
 //! | [`write`](mod@write), [`refill`] | Writes blobs at the end of a file, or over dead ones |
 //! | [`mover`] | Chooses the blobs to move, and takes them to a drive |
 //! | [`losses`], [`scrub`] | Find the blobs to repair |
@@ -21,10 +22,12 @@
 mod account;
 mod drives;
 mod lane;
+mod lapses;
 mod losses;
 mod mover;
 mod purge;
 mod refill;
+mod ruins;
 mod scrub;
 mod write;
 

@@ -58,6 +58,8 @@ struct Queue {
 struct Emptying {
     lane: Lane,
     is_reading: bool,
+    /// How often the drive had been listed as the lane's file was chosen.
+    listings: u64,
     /// Each until when.
     left_alone: BTreeMap<SegmentId, Moment>,
 }
@@ -223,6 +225,23 @@ impl Mover {
         self.emptying.get_mut(&number).expect("it has a job under way")
     }
 
+    /// For blobs that were read to be moved, and have failed their check.
+    pub fn on_faults<'a>(
+        &mut self,
+        finder: Finder,
+        blobs: impl Iterator<Item = &'a Located>,
+        drives: &mut Drives,
+        cx: &Context,
+    ) {
+        let Finder::Drive(number) = finder else { return };
+        let listings = self.emptying(number).listings;
+        // After another listing it may be another copy of the drive.
+        if let Some(drive) = drives.accounts.iter_mut().find(|it| (it.known.number, it.listings) == (number, listings))
+        {
+            blobs.for_each(|blob| drive.ruins.note_failure(blob, &cx.space.cold));
+        }
+    }
+
     /// Those without a value stay where they are.
     pub fn on_read(&mut self, finder: Finder, blobs: impl Iterator<Item = (Located, Option<Value>)>) {
         if let Finder::Drive(number) = finder {
@@ -333,7 +352,10 @@ impl Emptying {
             drive.refill = Some(Refill::new(id));
         } else {
             self.left_alone.insert(id, cx.now + cx.settings.cold.rest * RESTS_AFTER_A_WALK);
-            self.lane.cursor = Some(Cursor::File(Tenants::new(cx.index, id, false)));
+            let may_be_ruined = !drive.is_leaving && cx.space.cold.get(id).is_some_and(|file| file.is_sealed);
+            let tenants = Tenants::new(cx.index, id, false).with_those_listed_for_repair(may_be_ruined);
+            self.lane.cursor = Some(Cursor::File(tenants));
+            self.listings = drive.listings;
         }
     }
 }

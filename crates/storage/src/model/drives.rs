@@ -56,9 +56,9 @@ impl KnownDrive {
     }
 
     /// Whether the label is this drive's, in a store whose folder has that number.
-    pub fn has_label(&self, label: &Label, folder: Option<u64>) -> bool {
+    pub fn has_label(&self, label: &Label, folder: u64) -> bool {
         match (self.id, label.owner) {
-            (_, Some(owner)) if Some(owner.folder) != folder => false,
+            (_, Some(owner)) if owner.folder != folder => false,
             (Some(id), _) => id == label.id,
             (None, owner) => owner.is_some_and(|owner| owner.number == self.number),
         }

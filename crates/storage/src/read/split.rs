@@ -23,6 +23,7 @@ struct Part {
     /// Among the whole's.
     regions: Range<usize>,
     drive: Option<DriveNumber>,
+    purpose: Purpose,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,7 +53,7 @@ impl Splits {
         let (whole, mut passed, mut parts_left) = (jobs.reserve(task), 0, 0);
         for on_one in covers.chunk_by(|a, b| a.segment.drive() == b.segment.drive()) {
             let (drive, regions) = (on_one[0].segment.drive(), Vec::from_iter(on_one.iter().map(Extent::region)));
-            let part = Part { whole, regions: passed..passed + on_one.len(), drive };
+            let part = Part { whole, regions: passed..passed + on_one.len(), drive, purpose };
             passed += on_one.len();
             let job = match drive.map(|drive| self.mounts.get(&drive)) {
                 None => Job::Read(regions.into()),
@@ -70,7 +71,7 @@ impl Splits {
 
     /// It fails only for a part on flash.
     pub fn on_part(&mut self, job: JobId, done: Done, jobs: &mut Jobs) -> Result<()> {
-        let Part { whole: id, regions: at, drive } = self.parts.remove(&job).expect("it was under way");
+        let Part { whole: id, regions: at, drive, .. } = self.parts.remove(&job).expect("it was under way");
         let mut regions = match (done.into_regions(), drive) {
             (Err(error), Some(_)) => vec![Err(DiskError::Away(error.to_string())); at.len()],
             (regions, _) => regions?,
@@ -100,6 +101,12 @@ impl Splits {
 
     pub fn finish(&mut self, job: JobId) -> Assembly {
         self.wholes.remove(&job).expect("it was under way").assembly
+    }
+
+    /// The reads for clients that it has been given.
+    pub fn waiting_for(&self, drive: DriveNumber) -> u32 {
+        self.parts.values().filter(|part| part.drive == Some(drive) && part.purpose != Purpose::Background).count()
+            as u32
     }
 
     pub fn oldest(&self) -> Option<JobId> {

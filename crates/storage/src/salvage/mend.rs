@@ -31,7 +31,7 @@ const BYTES_PER_STEP_ROW: u64 = 8 << 10;
 /// The rows that may be wrong.
 pub struct Doubt {
     lost: Lost,
-    /// No wrong row names a segment on flash with this number, or a later one. No cold file is written meanwhile.
+    /// No wrong row names a segment on flash with this number, or a later one. Nor does any name a new cold file.
     first_new_segment: u32,
 }
 

@@ -38,7 +38,19 @@ impl Store {
         self.cold.drives.away_bytes(&self.space.cold)
     }
 
-    /// Whether the blob is among those.
+    /// Whether a drive is away or lost, and so the node has less room than it should.
+    pub fn lacks_drive(&self) -> bool {
+        self.cold.drives.lack_one(self.now)
+    }
+
+    /// How many reads for clients are ahead of one of these blobs, on the busiest of their drives. `None` if it needs no drive.
+    pub fn reads_ahead_of<'a>(&self, blobs: impl IntoIterator<Item = &'a Located>) -> Option<u32> {
+        let on_disk = blobs.into_iter().filter(|blob| self.reads.recent(blob.version).is_none());
+        let drives = on_disk.filter_map(|blob| blob.place().extents().first()?.segment.drive());
+        drives.map(|drive| self.reads.splits.waiting_for(drive)).max()
+    }
+
+    /// Whether the blob is among the [`Store::away_bytes`].
     pub fn is_on_away_drive(&self, blob: &Located) -> bool {
         let drive = blob.place().extents().first().and_then(|extent| extent.segment.drive());
         drive.and_then(|number| self.cold.drives.get(number)).is_some_and(Account::is_away)
@@ -89,7 +101,7 @@ impl Store {
     /// What the flash can be rid of in a while, by moving blobs to drives.
     pub(super) fn movable_bytes(&self) -> u64 {
         let (drives, totals) = (&self.cold.drives, self.space.totals());
-        if drives.is_empty() || self.is_mending() {
+        if drives.is_empty() {
             return 0;
         }
         let spare_bytes = match drives.are_starting(self.now) {
@@ -174,11 +186,11 @@ impl Store {
             return;
         }
         let (removal, flash) = (self.removal(self.erasure.has_the_drives()), self.flash());
-        // A salvage takes every cold file for one that wrong rows may name.
-        let may_change_rows = !self.is_mending() && self.has_room_to_repoint();
-        let may_move = may_change_rows && self.is_tidy;
+        let may_move = self.has_room_to_repoint() && self.is_tidy;
+        // During a salvage a wrong row may name any old block. So only new blobs move then, and only into new files.
+        let may_mark = self.has_room_to_repoint() && !self.is_mending();
         self.with_cold(|Cold { drives, mover, losses, scrub }, cx| {
-            if may_change_rows {
+            if may_mark {
                 losses.run(drives, cx);
                 scrub.run(drives, cx);
             }
@@ -251,6 +263,8 @@ impl Store {
 
     fn queue_to_move(&mut self, finder: Finder, job: JobId, done: Done) -> Result<()> {
         let mut found = self.finish_read(job, done)?;
+        let failed = found.faults.iter().map(|(at, _)| &found.wanted[*at]);
+        self.with_cold(|cold, cx| cold.mover.on_faults(finder, failed, &mut cold.drives, cx));
         if self.erasure.is_under_way() {
             // The copy of a dead blob could land in a file that has been erased already.
             for (blob, value) in found.wanted.iter().zip(&mut found.values) {

@@ -131,13 +131,13 @@ impl Store {
         }
         if unseen.hides_blobs() {
             last.kept_below = mender.as_ref().map(Mender::first_new_segment).or(after_files);
-            last.kept_below = last.kept_below.or(last.drives.as_ref().map(|_| 1));
+            last.kept_below = last.kept_below.or((last.drives.is_some() || !disk.drives().is_empty()).then_some(1));
         }
         let unlisted = Unlisted::load(index.view(), last.kept_below)?;
         let is_kept = |id: SegmentId| Some(id.number) < last.kept_below || mender.iter().any(|it| it.keeps(id));
         let (held, least_number) = (groups.held_extents(), last.kept_below.unwrap_or(0));
         let space = Space::load(settings.clone(), index.view(), &files, &held, is_kept, least_number)?;
-        let drives = Drives::load(last.drives.clone(), &space.cold, salt, now);
+        let drives = Drives::load(last.drives.clone(), &space.cold, disk.folder_number(), now);
         if replayed.damaged && !loss.is_total() {
             let batch = replayed.batch + 1;
             tracing::error!(batch, "the journal is damaged; what it lost will be fetched from peers");

@@ -2,7 +2,7 @@
 
 use crate::{
     bays::{Bays, Platter},
-    rig::{MIB, Rig, key},
+    rig::{Image, MIB, Rig, key},
 };
 use bytes::Bytes;
 use oncekv_storage::{
@@ -26,16 +26,26 @@ struct Node {
     rig: Rig,
     peer: BTreeMap<Version, Value>,
     rng: StdRng,
+    aged_keys: usize,
 }
 
 impl Node {
     fn new() -> Self {
+        Self::with_drives(&PATHS, DRIVE_BYTES)
+    }
+
+    fn with_drives(paths: &[&str], drive_bytes: u64) -> Self {
         let mut settings = Settings::new(FLASH_BYTES);
         settings.cold.step_bytes = 256 << 10;
-        let mut node = Self { rig: Rig::new(settings), peer: BTreeMap::new(), rng: StdRng::seed_from_u64(1) };
+        let mut node = Self {
+            rig: Rig::new(settings),
+            peer: BTreeMap::new(),
+            rng: StdRng::seed_from_u64(1),
+            aged_keys: AGED_KEYS,
+        };
         node.rig.policy = DrivePolicy { is_allowed: true, lost_after: Some(LOST_AFTER) };
-        for (id, path) in (1..).zip(PATHS) {
-            node.bays(|bays| (bays.listed.insert(path.into()), bays.mount(path, Platter::blank(id, DRIVE_BYTES))));
+        for (id, &path) in (1..).zip(paths) {
+            node.bays(|bays| (bays.listed.insert(path.into()), bays.mount(path, Platter::blank(id, drive_bytes))));
         }
         node.wait(1);
         node
@@ -49,21 +59,34 @@ impl Node {
         node
     }
 
-    /// With drives that are three quarters live, and have no other room than that of dead values.
     fn aged(refills: bool) -> Self {
-        let mut node = Self::new();
-        node.rig.settings.cold.refill_below_percent *= u64::from(refills);
-        node.restart();
-        node.put(0..AGED_KEYS);
+        Self::new().age(refills)
+    }
+
+    /// Its drives are then three quarters live, and have no other room than that of dead values.
+    fn age(mut self, refills: bool) -> Self {
+        self.rig.settings.cold.refill_below_percent *= u64::from(refills);
+        self.restart();
+        self.put(0..self.aged_keys);
+        self.overwrite(self.aged_keys);
+        self
+    }
+
+    /// Nearly every file has been refilled since, with more in all than the flash holds. Also returns the current drive.
+    fn with_old_copy_of_its_only_drive() -> (Self, Platter) {
+        let mut node = Self { aged_keys: 2 * AGED_KEYS, ..Self::with_drives(&["/b"], 6 * DRIVE_BYTES) }.age(true);
+        let old = node.bays(|bays| bays.at("/b").clone());
         node.overwrite(AGED_KEYS);
-        node
+        let current = node.bays(|bays| (bays.unmount("/b"), bays.mount("/b", old)).0);
+        node.wait(10);
+        (node, current)
     }
 
     /// Returns the bytes that it has put.
     fn overwrite(&mut self, count: usize) -> u64 {
         let put = |at| {
             let (number, size_bytes) =
-                (self.rng.random_range(0..AGED_KEYS), self.rng.random_range(2000..2 * VALUE_BYTES));
+                (self.rng.random_range(0..self.aged_keys), self.rng.random_range(2000..2 * VALUE_BYTES));
             assert!(self.try_put(number, size_bytes), "{:?}", self.rig.store);
             if at % 8 == 0 {
                 self.rig.tick();
@@ -174,7 +197,7 @@ impl Node {
     }
 
     /// Returns the flash that it had.
-    fn swap_flash(&mut self, mut flash: crate::rig::Image) -> crate::rig::Image {
+    fn swap_flash(&mut self, mut flash: Image) -> Image {
         (flash.bays, flash.witness) = (self.bays(|bays| bays.clone()), None);
         let had = std::mem::replace(&mut *self.rig.disk.image(), flash);
         self.restart();
@@ -287,6 +310,25 @@ fn a_very_old_copy_of_a_full_drive_is_repaired() {
 }
 
 #[test]
+fn a_very_old_copy_of_a_nodes_only_drive_is_repaired() {
+    let (mut node, _) = Node::with_old_copy_of_its_only_drive();
+    assert!(node.repair() > AGED_KEYS / 3);
+}
+
+#[test]
+fn what_is_removed_of_an_old_copy_of_a_drive_is_still_found_on_the_current_one() {
+    let (mut node, current) = Node::with_old_copy_of_its_only_drive();
+    let gone_bytes = node.rig.store.unreachable_bytes();
+    let lost = Vec::from_iter(node.blobs().into_iter().filter(Located::needs_repair).map(|blob| blob.key));
+    node.put((0..node.aged_keys).filter(|&number| !lost.contains(&key(number))).take(400));
+    assert!(node.rig.store.unreachable_bytes() > gone_bytes, "no file with such blobs has been removed");
+    let blobs = Vec::from_iter(lost.iter().flat_map(|it| node.rig.record(it).locate_all(it)));
+    node.bays(|bays| bays.mount("/b", current));
+    node.wait(1);
+    assert!(node.rig.read(blobs).iter().all(Option::is_some));
+}
+
+#[test]
 fn an_old_flash_finds_what_refills_have_written_over_and_writes_over_none_of_those() {
     let mut node = Node::aged(true);
     node.rig.checkpoint();
@@ -389,6 +431,25 @@ fn a_lost_drive_that_returns_whole_has_no_value_written_anew() {
 }
 
 #[test]
+fn a_drive_that_keeps_going_away_is_lost_until_it_has_stayed() {
+    let mut node = Node::loaded();
+    for _ in 0..5 {
+        assert_eq!(node.states(), [DriveState::Up; 3]);
+        let platter = node.bays(|bays| bays.unmount("/b"));
+        node.wait(3);
+        node.bays(|bays| bays.mount("/b", platter));
+        node.wait(2);
+    }
+    assert_eq!(node.states(), [DriveState::Up, DriveState::Lost, DriveState::Up]);
+    assert!(node.drives()[1].needs_operator());
+    assert_eq!(node.unreadable(), 0, "it may have a value's last copy");
+    assert!(node.repair() > 50);
+    assert_eq!((node.drives()[1].state, node.drives()[1].live_bytes), (DriveState::Lost, 0));
+    node.wait(LOST_AFTER.as_secs());
+    assert_eq!(node.states(), [DriveState::Up; 3]);
+}
+
+#[test]
 fn a_drive_that_is_replaced_is_lost_at_once() {
     let mut node = Node::loaded();
     node.rig.policy.lost_after = None;
@@ -456,7 +517,7 @@ fn a_new_flash_leaves_the_drives_of_the_old_one_alone() {
     let mut node = Node::loaded();
     node.rig.checkpoint();
     let before = node.bays(|bays| bays.mounted.clone());
-    let old = node.swap_flash(Default::default());
+    let old = node.swap_flash(Image { folder_number: 1, ..Image::default() });
     assert!((0..400).any(|number| !node.try_put(number, VALUE_BYTES)));
     assert!(node.drives().iter().all(|drive| drive.problem == Some(DriveProblem::Foreign)));
     assert!(node.bays(|bays| bays.mounted == before));
@@ -566,7 +627,7 @@ fn a_purge_leaves_no_deleted_value_on_a_drive_and_fails_while_one_is_away() {
 #[test]
 fn a_purge_fails_while_a_listed_path_may_have_the_values_of_an_earlier_flash() {
     let mut node = Node::loaded();
-    node.swap_flash(Default::default());
+    node.swap_flash(Image { folder_number: 1, ..Image::default() });
     node.bays(|bays| bays.unmount("/b"));
     for (id, path) in (10..).zip(PATHS) {
         let failure = format!("the drive {path} is not in use, and may have old values; see `oncekv status`");
@@ -640,6 +701,42 @@ fn a_salvage_keeps_the_items_on_drives_and_the_files_of_those_that_it_has_lost()
         node.rig.store.forget_lost_batches();
         assert_eq!((node.purge(), node.count_on_drives(&lost)), (Erasing::Finished, 0));
     }
+}
+
+#[test]
+fn values_move_to_the_drives_during_a_salvage() {
+    for (start, end) in [("k", "l"), ("x", "y")] {
+        let mut node = Node::loaded();
+        node.delete(300..400);
+        node.wait(10);
+        node.rig.checkpoint();
+        let (span, rows) = (LostSpan { start: start.into(), end: end.into() }, node.rig.disk.image().rows.0.clone());
+        let lost = rows.keys().filter(|row| (&span.start..&span.end).contains(row));
+        lost.step_by(7).for_each(|row| _ = node.rig.disk.image().rows.0.remove(row));
+        node.rig.disk.image().rows.0.insert(span.key(), Bytes::new());
+        node.rig.mending_steps = 0;
+        node.rig.only_reopen().unwrap();
+        node.wait(1);
+        node.rig.store.forget_loss();
+        node.put(200..800);
+        assert!(node.rig.store.is_mending());
+        node.rig.end_salvage();
+        assert_eq!(node.repair(), 0);
+    }
+}
+
+#[test]
+fn a_store_that_has_lost_its_checkpoint_still_knows_its_drives() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    node.rig.disk.image().rows.0.remove(&b"c"[..]).unwrap();
+    node.rig.disk.image().rows.0.insert(LostSpan { start: "c".into(), end: "d".into() }.key(), Bytes::new());
+    node.restart();
+    node.rig.store.forget_loss();
+    assert_eq!((node.states(), node.unreadable()), (vec![DriveState::Up; 3], 0));
+    node.rig.store.give_up_unlisted();
+    node.put(400..800);
+    assert_eq!(node.repair(), 0);
 }
 
 #[test]

@@ -64,6 +64,7 @@ pub struct Image {
     pub replaced_bytes: u64,
     pub is_index_cramped: bool,
     pub bays: Bays,
+    pub folder_number: u64,
 }
 
 #[derive(Default)]
@@ -154,6 +155,10 @@ impl Disk for Memory {
 
     fn set_index_cramped(&self, is_cramped: bool) {
         self.image().is_index_cramped = is_cramped;
+    }
+
+    fn folder_number(&self) -> u64 {
+        self.image().folder_number
     }
 
     fn drives(&self) -> Vec<Drive> {

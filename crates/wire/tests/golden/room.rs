@@ -28,6 +28,14 @@ fn room_for_growth() {
 }
 
 #[test]
+fn drives() {
+    let mut golden = Golden::default();
+    golden.record(Vitals { lacks_drive: Some(true), ..Vitals::default() });
+    golden.record(oncekv_wire::Op::FetchUnlessBusy(vec![(key(), UNIQUE)], 2));
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn purged_folders() {
     let (mut golden, folders) = (Golden::default(), vec![(Stamp(2), FolderDigest::around(&span()))]);
     let purged = format::decode::<PurgedFolders>(&format::encode(&(Stamp(1), folders))).unwrap();

@@ -211,7 +211,7 @@ impl Device {
         if self.bad_blocks.lock().refuses(drive, region) {
             return Err(Errno::IO.into());
         }
-        let read = self.queue.operate(|| patiently(|| handle.read_at(into, offset_bytes)));
+        let read = self.queue.read(|| patiently(|| handle.read_at(into, offset_bytes)));
         if read.as_ref().is_err_and(is_media_error) && self.queue.cause_of_end().is_some() {
             self.bad_blocks.lock().note(drive, self.mount, region);
         }
@@ -286,13 +286,13 @@ impl Device {
     fn refill(&self, file: FileId, runs: &[Run], lengths: Range<u64>) -> io::Result<()> {
         self.ahead.lock().forget(file);
         let handle = self.queue.operate(|| self.folder.to_change(file, false))?;
-        if self.queue.operate(|| handle.metadata())?.len() < lengths.start {
+        let len_bytes = self.queue.operate(|| handle.metadata())?.len();
+        if len_bytes < lengths.start {
             return Err(io::Error::other("it is shorter than it was left"));
         }
         runs.iter().try_for_each(|run| self.write(&handle, run))?;
-        // Unlike a write or a truncation, this destroys nothing if it takes effect late.
-        let lengthen = || Ok(fallocate(&handle, FallocateFlags::empty(), lengths.start, lengths.end - lengths.start)?);
-        self.queue.operate(|| patiently(lengthen))?;
+        // This takes no block, so a purge works on a full file system. While it hangs, the lock keeps any later change out.
+        self.queue.operate(|| patiently(|| handle.set_len(lengths.end.max(len_bytes))))?;
         self.settle(file, &handle)
     }
 
@@ -337,11 +337,16 @@ impl Device {
         let Some(handle) = self.queue.operate(|| if_present(self.folder.to_change(file, false)))? else {
             return Ok(());
         };
-        let mode = FallocateFlags::ZERO_RANGE | FallocateFlags::KEEP_SIZE;
         for region in regions {
+            let clear =
+                |mode| fallocate(&handle, mode | FallocateFlags::KEEP_SIZE, region.offset_bytes, region.len_bytes);
+            // Zeroed blocks stay in their place for a refill. But they may have to be taken anew, and a hole needs none.
+            let zero = || match clear(FallocateFlags::ZERO_RANGE) {
+                Err(Errno::NOSPC | Errno::DQUOT) => Ok(clear(FallocateFlags::PUNCH_HOLE)?),
+                zeroed => Ok(zeroed?),
+            };
             self.queue.give_way();
-            self.queue
-                .operate(|| patiently(|| Ok(fallocate(&handle, mode, region.offset_bytes, region.len_bytes)?)))?;
+            self.queue.operate(|| patiently(zero))?;
         }
         self.settle(file, &handle)
     }

@@ -15,6 +15,9 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const HUNG_TICKS: u64 = 50;
 /// A get that finds this much waiting is better served by a peer.
 const BUSY_TICKS: u64 = 10;
+/// A dying drive may never hang, and yet take this long for each read. A sound one does now and then, but not so often in a row.
+const SLOW_TICKS: u64 = 5;
+const MOST_SLOW_READS: u32 = 10;
 /// Three times what a piece takes with its seek. So other work keeps a quarter of the arm.
 const GIVE_WAY_FOR: Duration = Duration::from_millis(36);
 
@@ -36,6 +39,7 @@ struct State {
     /// The tick at which each began.
     gets: BTreeMap<u64, u64>,
     operations: BTreeMap<u64, u64>,
+    slow_reads: u32,
     busy: Duration,
     busy_since: Option<Instant>,
 }
@@ -97,6 +101,19 @@ impl Queue {
         result
     }
 
+    /// The same, for a call that the page cache never answers.
+    pub fn read<T>(&self, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let began = self.state.lock().ticks;
+        let result = self.operate(call);
+        let mut state = self.state.lock();
+        state.slow_reads = if state.ticks - began > SLOW_TICKS { state.slow_reads + 1 } else { 0 };
+        if state.slow_reads >= MOST_SLOW_READS {
+            drop(state);
+            self.end(format!("{MOST_SLOW_READS} reads in a row have each taken over {:?}", TICK * SLOW_TICKS as u32));
+        }
+        result
+    }
+
     /// Lets the gets that wait go first, for a while.
     pub fn give_way(&self) {
         self.gets_ended.wait_while_for(&mut self.state.lock(), |state| !state.gets.is_empty(), GIVE_WAY_FOR);
@@ -138,6 +155,17 @@ impl Queue {
 mod tests {
     use super::*;
     use std::sync::mpsc::channel;
+
+    #[test]
+    fn a_mount_ends_if_all_its_reads_are_slow_but_not_if_some_are() {
+        let queue = Queue::default();
+        let read = |ticks| queue.read(|| Ok((0..ticks).map(|_| queue.tick()).count())).unwrap();
+        (0..100).for_each(|number| _ = read(if number % 8 == 0 { 0 } else { 20 }));
+        read(0);
+        assert_eq!(queue.cause_of_end(), None);
+        (0..MOST_SLOW_READS).for_each(|_| _ = read(20));
+        assert_eq!(queue.cause_of_end().unwrap(), "10 reads in a row have each taken over 500ms");
+    }
 
     #[test]
     fn a_hung_operation_turns_gets_away_after_a_second_and_fails_every_job_after_five() {

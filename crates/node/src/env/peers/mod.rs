@@ -483,6 +483,14 @@ impl Peers {
         self.own.is_behind = is_behind;
     }
 
+    pub fn set_lacks_drive(&mut self, lacks_drive: bool) {
+        self.own.lacks_drive = lacks_drive.then_some(true);
+    }
+
+    pub fn lacks_drive(&self, node: NodeId) -> bool {
+        self.vitals(node).is_some_and(|vitals| vitals.lacks_drive == Some(true))
+    }
+
     /// Its last report, unless its absence has been more than brief. It may be down by now.
     pub(super) fn recent_vitals(&self, node: NodeId) -> Option<&Vitals> {
         let is_recent = |peer: &&Peer| peer.last_pong > 0 && self.tick - peer.last_pong <= BRIEF_ABSENCE_TICKS;
