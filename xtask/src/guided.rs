@@ -17,22 +17,25 @@ const PORT: u16 = 17400;
 const S3_PORT_OFFSET: u16 = 1000;
 
 /// Options of `oncekv bench`. Each load runs with plain links and with TLS.
-const LOADS: [&str; 12] = [
-    "--workload=autosave",
-    "--workload=autosave --rate=2000",
-    "--workload=autosave --edits",
-    "--workload=autosave --s3",
-    "--workload=half-text",
+const LOADS: [&str; 16] = [
+    "--workload=autosave --text=crates",
+    "--workload=autosave --text=crates --rate=2000",
+    "--workload=autosave --text=crates --edits",
+    "--workload=autosave --text=crates --plain-http",
+    "--workload=autosave --text=crates --s3",
+    "--workload=half-text --text=crates",
+    "--workload=half-text --text=crates --plain-http",
     "--workload=documents",
+    "--workload=documents --plain-http",
     "--workload=documents --s3",
     "--workload=drafts --rate=2000",
     "--size=8KiB",
     "--size=8KiB --exactly-once",
+    "--size=8KiB --plain-http",
     "--size=8KiB --s3",
-    "--size=1MB",
+    "--size=1MB --plain-http",
 ];
-const EACH_LOAD: &str =
-    "--text=crates --sessions=1000 --load=50MB --steady=1GB --duration=2s --workers=128 --timeout=60s";
+const EACH_LOAD: &str = "--sessions=1000 --load=50MB --steady=1GB --duration=2s --workers=128 --timeout=60s";
 
 pub fn build() -> Outcome {
     // So that its lack shows before the first build.
