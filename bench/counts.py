@@ -28,6 +28,7 @@ CASES = {
     "put": PUTS,
     "keyed": f"{PUTS} --exactly-once",
     "autosave": SAVES,
+    "whole-autosave": f"{SAVES} --whole",
     "edit": f"{SAVES} --edits",
     "get": "--size=8KiB --mix=get=100",
     "document": "--size=150KB --mix=put=100 --zipf=0",

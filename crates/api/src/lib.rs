@@ -1,6 +1,7 @@
 //! The text formats of the HTTP API, written once for its server and its client.
 
 mod batch;
+mod coding;
 pub mod copy;
 mod escape;
 pub mod mirror;
@@ -10,6 +11,7 @@ mod time;
 mod usage;
 
 pub use batch::{BatchApplied, BatchLine};
+pub use coding::{CodedValue, EDITS_CODING, NEEDS_VALUE, VALUE, ZSTD_CODING};
 pub use escape::{BadEscape, decode_pairs, decode_text, encode, encode_pairs, unescape};
 pub use rules::{BadPeriod, History, Period, Rule, RuleList};
 pub use span::Span;
@@ -26,7 +28,7 @@ pub type Attributes = std::collections::BTreeMap<String, String>;
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 12] = [
+pub const REQUEST_HEADERS: [&str; 13] = [
     ATTEMPT,
     ATTRIBUTES,
     CLUSTER,
@@ -39,6 +41,7 @@ pub const REQUEST_HEADERS: [&str; 12] = [
     RESTORE_ID,
     RULE_SINCE,
     TIMEOUT,
+    VALUE,
 ];
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";

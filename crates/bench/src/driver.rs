@@ -124,6 +124,8 @@ impl Driver {
         self.probe.sync()?;
         let (logged_before, written_before, cpu_before) =
             (self.logged().await, self.probe.written_bytes(), self.probe.cpu_seconds());
+        let client = if name == "load" { &self.cluster.client } else { &self.manner.client };
+        let sent_before = client.sent_bytes();
         self.state().phase = Tally::new();
         self.state().second = Tally::new();
         tokio::select! {
@@ -133,6 +135,7 @@ impl Driver {
         let mut figures = self.state().phase.figures(name, self.manner.tenant);
         self.state().trace.as_mut().map_or(Ok(()), Trace::flush)?;
         let cpu_seconds = self.probe.cpu_seconds().zip(cpu_before).map(|(after, before)| after - before);
+        let sent_bytes = (name == "load" || self.manner.bucket.is_none()).then(|| client.sent_bytes() - sent_before);
         let logged = self.logged().await;
         self.probe.sync()?;
         let written_bytes = self.probe.written_bytes().zip(written_before).map(|(after, before)| after - before);
@@ -143,6 +146,8 @@ impl Driver {
         let per_byte = |amount: f64| (replicated_bytes > 0.0).then(|| round(amount / replicated_bytes));
         let logged_bytes = logged.zip(logged_before).and_then(|((after, _), (before, _))| after.checked_sub(before));
         figures.cost = Cost {
+            sent_bytes,
+            sent_bytes_per_put: sent_bytes.and_then(|bytes| bytes.checked_div(tally.puts())),
             written_bytes,
             written_per_acked_byte: written_bytes.and_then(|bytes| per_byte(bytes as f64)),
             logged_per_acked_byte: logged_bytes.and_then(|bytes| per_byte(bytes as f64)),

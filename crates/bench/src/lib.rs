@@ -64,9 +64,15 @@ pub struct Options {
     /// Give every write an idempotency key
     #[arg(long)]
     exactly_once: bool,
-    /// For autosave and versions: send each save as its edits, unless those are over half of it
+    /// For autosave and versions: send each save as a PATCH, unless those are over half of it
     #[arg(long)]
     edits: bool,
+    /// Send each value as it is, as other clients do. Otherwise text goes compressed, and a save as its edits
+    #[arg(long)]
+    whole: bool,
+    /// The most that the client keeps of the values that it has read or saved [default: 256MiB]
+    #[arg(long, value_name = "SIZE", conflicts_with_all = ["whole", "edits"])]
+    client_cache: Option<ByteSize>,
     /// In the steady phase, send puts and gets through S3, each to any of these addresses, given with commas
     #[arg(long, value_name = "URL", value_delimiter = ',', conflicts_with_all = ["edits", "bulk", "deadline"])]
     s3: Vec<reqwest::Url>,

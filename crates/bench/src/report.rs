@@ -59,6 +59,9 @@ pub struct Figures {
 /// Each figure is there only if it was measured.
 #[derive(Default, Serialize)]
 pub struct Cost {
+    /// The paths, headers and bodies of all the client's requests.
+    pub sent_bytes: Option<u64>,
+    pub sent_bytes_per_put: Option<u64>,
     /// By the kernel's count, over all the disks given.
     pub written_bytes: Option<u64>,
     /// By the kernel's count, for each replica.
@@ -158,6 +161,7 @@ impl fmt::Display for Figures {
         }
         let notes = [
             (self.longest_put_gap_ms, "ms was the longest time without an acknowledged put"),
+            (cost.sent_bytes_per_put.map(|bytes| bytes as f64), "bytes sent by the client for each put"),
             (cost.written_per_acked_byte, "bytes written a replica for each byte acknowledged, by the kernel's count"),
             (cost.logged_per_acked_byte, "bytes written a replica for each byte acknowledged, by the nodes' count"),
             (cost.written_bytes_per_put.map(|bytes| bytes as f64), "bytes written a replica for each put"),

@@ -11,7 +11,7 @@ use crate::{
 };
 use anyhow::{Result, bail, ensure};
 use clap::Parser;
-use oncekv_client::{Error, Method};
+use oncekv_client::{Builder, Error, Method};
 use oncekv_command::{connect::Cluster, output::warn, told_to_stop, transfer::finish_deletion};
 use oncekv_types::Key;
 use serde_json::{Value, json};
@@ -61,13 +61,20 @@ impl Tenant {
         let trace = options.trace.as_deref().map(Trace::create).transpose()?;
         let occupied = cluster.client.scan(&prefix).await?.next().await?.is_some();
         ensure!(!occupied, "some keys begin with {prefix:?} already; the benchmark needs a prefix of its own");
-        cluster.client.load_routes(&prefix).await?;
 
         let key = if number > 0 { make_key(cluster, &prefix).await? } else { None };
         let deadline = options.deadline.map(Duration::from);
+        let cache_bytes = options.client_cache.map(|size| size.0 as usize).or(options.edits.then_some(0));
+        let builder = || {
+            let builder = cache_bytes.into_iter().fold(cluster.builder()?, Builder::cache_bytes);
+            anyhow::Ok(if options.whole { builder.whole_values() } else { builder })
+        };
+        let mut cluster = cluster.clone();
+        cluster.client = builder()?.build()?;
+        cluster.client.load_routes(&prefix).await?;
         let mut client = cluster.client.clone();
         if key.is_some() || deadline.is_some() || options.bulk {
-            let builder = key.iter().fold(cluster.builder()?, |builder, [_, token]| builder.token(token));
+            let builder = key.iter().fold(builder()?, |builder, [_, token]| builder.token(token));
             let announced = deadline.filter(|_| !options.unannounced);
             let builder = announced.into_iter().fold(builder, |builder, deadline| builder.deadline(deadline));
             client = if options.bulk { builder.bulk() } else { builder }.build()?;
@@ -75,11 +82,11 @@ impl Tenant {
         let tenant = (number > 0).then_some(number);
         let bucket = match options.s3.is_empty() {
             true => None,
-            false => Some(Bucket::create(cluster, &options.s3, &prefix).await?),
+            false => Some(Bucket::create(&cluster, &options.s3, &prefix).await?),
         };
         let manner =
             Manner { bucket, exactly_once: options.exactly_once, edits: options.edits, client, deadline, tenant };
-        let driver = Arc::new(Driver::new(cluster.clone(), workload, probe, trace, manner));
+        let driver = Arc::new(Driver::new(cluster, workload, probe, trace, manner));
         Ok(Self { number, options, prefix, driver, key_id: key.map(|[id, _]| id) })
     }
 

@@ -24,6 +24,8 @@ pub struct Builder {
     is_bulk: bool,
     zone: Option<String>,
     may_share: bool,
+    cache_bytes: usize,
+    sends_whole_values: bool,
 }
 
 impl Builder {
@@ -38,6 +40,8 @@ impl Builder {
             is_bulk: false,
             zone: None,
             may_share: true,
+            cache_bytes: crate::bases::DEFAULT_BYTES,
+            sends_whole_values: false,
         }
     }
 
@@ -86,6 +90,17 @@ impl Builder {
         Self { may_share: false, ..self }
     }
 
+    /// The most memory for the values that it keeps so as to send saves as edits. The default is 256 MiB, and it takes
+    /// over 32 MiB only as far as saves gain by that. With 0 it keeps none.
+    pub fn cache_bytes(self, cache_bytes: usize) -> Self {
+        Self { cache_bytes, ..self }
+    }
+
+    /// Puts send their values as they are: neither compressed, nor as edits.
+    pub fn whole_values(self) -> Self {
+        Self { sends_whole_values: true, ..self }
+    }
+
     /// Checks the settings. It connects to nothing yet.
     pub fn build(self) -> Result<Client, Error> {
         let endpoints: Vec<Arc<str>> = self.endpoints.iter().map(|url| origin(url)).collect::<Result<_, _>>()?;
@@ -115,6 +130,9 @@ impl Builder {
             clock,
             hot,
             slow_uploads,
+            codings: crate::shorter::Codings::new(self.sends_whole_values),
+            bases: crate::bases::Bases::new(if self.sends_whole_values { 0 } else { self.cache_bytes }),
+            sent_bytes: 0.into(),
         })))
     }
 

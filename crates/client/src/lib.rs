@@ -23,6 +23,12 @@
 //! wait in the client, and go elsewhere if their range does. Under a lasting overload the newest go first. Dropping a
 //! request's future withdraws it if the node has not begun it; [`Builder::deadline`] and [`Builder::bulk`] help further.
 //!
+//! # What a put sends
+//!
+//! The client keeps the values that it has lately read or saved. A put of one of those keys sends only what has changed,
+//! and other text goes compressed. If the key has changed meanwhile, the value follows, and the put still applies once.
+//! See [`Builder::cache_bytes`] and [`Builder::whole_values`].
+//!
 //! # Retries
 //!
 //! A request that certainly had no effect is tried again, on other nodes too, until [`Builder::timeout`]. So is a put,
@@ -38,6 +44,7 @@
 #![warn(missing_docs)]
 
 mod ahead;
+mod bases;
 mod batch;
 mod builder;
 mod changes;
@@ -61,6 +68,7 @@ mod routes;
 mod rules;
 mod scan;
 mod setback;
+mod shorter;
 mod transport;
 mod usage;
 mod versions;
@@ -105,6 +113,11 @@ impl Client {
     /// The cluster's health, and its nodes.
     pub async fn status(&self) -> Result<ClusterStatus, Error> {
         self.call_json(Method::GET, "/v1/status", None::<&()>).await
+    }
+
+    /// The bytes of all requests' paths, headers and bodies so far, with their retries.
+    pub fn sent_bytes(&self) -> u64 {
+        self.0.sent_bytes.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// Whether a node that can serve is found within the timeout.

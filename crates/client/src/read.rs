@@ -151,7 +151,10 @@ impl Client {
         let etag = kept.as_ref().and_then(|object| format!("\"{}\"", object.version).try_into().ok());
         call.headers.extend(etag.map(|etag| (header::IF_NONE_MATCH, etag)));
         let response = match self.0.fetch(&call).await {
-            Err(Error::Refused { status: 304, .. }) if kept.is_some() => return Ok(kept),
+            Err(Error::Refused { status: 304, .. }) if let Some(object) = kept => {
+                self.0.bases.note_read(key, &object);
+                return Ok(Some(object));
+            }
             answer => found(answer)?,
         };
         let Some(response) = response else {
@@ -159,6 +162,7 @@ impl Client {
             return Ok(None);
         };
         let object = Object::of(response)?;
+        self.0.bases.note_read(key, &object);
         self.0.hot.values().note_read(&name, object.version.clone(), object.value.len() as u64, || object.clone());
         Ok(Some(object))
     }

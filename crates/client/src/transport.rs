@@ -71,6 +71,9 @@ pub(crate) struct Transport {
     pub hot: Hot,
     /// Each upload that is taking long holds a clone.
     pub slow_uploads: Arc<()>,
+    pub codings: crate::shorter::Codings,
+    pub bases: crate::bases::Bases,
+    pub sent_bytes: std::sync::atomic::AtomicU64,
 }
 
 pub(crate) struct Call {
@@ -88,6 +91,8 @@ pub(crate) struct Call {
     pub is_keyed_unasked: bool,
     /// How long the node is asked to hold its answer back.
     pub wait: Duration,
+    /// For a put: what is sent in its place, until a node refuses that.
+    pub shorter: Option<Box<crate::shorter::Shorter>>,
 }
 
 impl Call {
@@ -102,6 +107,7 @@ impl Call {
             via: None,
             wait: Duration::ZERO,
             is_keyed_unasked: false,
+            shorter: None,
         }
     }
 
@@ -210,8 +216,9 @@ impl Transport {
         finish: impl Fn(Response<Answer>, Url) -> F,
     ) -> Result<T, Error> {
         let (began, mut pause) = (Instant::now(), Duration::from_millis(4));
-        let (mut last_problem, mut brief) = (None, None);
+        let (mut last_problem, mut brief, mut keeps_brief, whole) = (None, None, false, call);
         loop {
+            let call = whole.to_send();
             self.refresh_route(call, None);
             let (choice, pass) = self.take_turn(call, began).await;
             let earlier = *doubt;
@@ -219,6 +226,8 @@ impl Transport {
             *doubt = earlier.or_else(|| (!call.reads()).then(Doubt::from_now));
             brief = match brief.filter(|_| earlier.is_some()) {
                 Some(first) => Some(Brief { is_again: true, ..first }),
+                // A proxy's second copy of edits is refused for the very reason that the first has applied.
+                None if std::mem::take(&mut keeps_brief) => brief,
                 None => call.is_brief().then(|| self.clock.first_attempt()),
             };
             let answer = tokio::select! {
@@ -237,6 +246,13 @@ impl Transport {
                 Ok(answer) => return Ok(answer),
                 Err(setback) => setback,
             };
+            if let Setback::Final(error) = &setback
+                && Box::pin(whole.falls_back(error)).await
+            {
+                *doubt = doubt.filter(|_| earlier.is_some() || matches!(error, Error::OutcomeUnknown(_)));
+                keeps_brief = true;
+                continue;
+            }
             if !matches!(setback, Setback::InDoubt(_) | Setback::Gateway(_)) {
                 *doubt = earlier;
             }
@@ -342,6 +358,8 @@ impl Transport {
             let left = format!("{}ms", deadline.saturating_sub(began.elapsed()).as_millis().max(1));
             request.headers_mut().insert(TIMEOUT, left.try_into().expect("it is plain text"));
         }
+        let head_bytes = request.headers().iter().map(|(name, text)| name.as_str().len() + text.len()).sum::<usize>();
+        self.sent_bytes.fetch_add((call.path.len() + head_bytes) as u64, Relaxed);
         let [is_connected, is_answering, is_from_gateway, is_for_one_copy] = [false; 4].map(AtomicBool::new);
         let exchange = async {
             let response = self.exchange(url, request, &is_connected).await?;
@@ -386,6 +404,7 @@ impl Transport {
             setback = once_slow(watch) => Err(setback),
         };
         let stage = progress.give_up();
+        self.sent_bytes.fetch_add(progress.bytes(), Relaxed);
         if stage == Stage::Finished && is_for_one_copy.load(Relaxed) && self.is_behind_proxy.load(Relaxed) {
             may_have_twin.store(true, Relaxed);
         }
@@ -467,6 +486,7 @@ impl Transport {
         let foreign = if was_refused { Setback::Unreachable } else { Setback::InDoubt };
         self.note_answer(url, response.headers()).map_err(foreign)?;
         self.clock.note_answer(response.headers());
+        self.codings.note_answer(response.headers());
         if response.headers().contains_key(oncekv_api::PROXIED) {
             self.is_behind_proxy.store(true, Relaxed);
         }

@@ -216,7 +216,7 @@ impl<T: 'static> IntoFuture for Write<T> {
             if let Some(format) = needs_format {
                 Box::pin(client.need_format(format)).await?;
             }
-            let response = client.0.fetch(&call).await?;
+            let response = client.0.write(call).await?;
             answer(response).ok_or(Error::protocol("a put was answered without a version"))
         })
     }

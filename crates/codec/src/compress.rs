@@ -44,6 +44,12 @@ pub fn with_expanded<T>(frame: &[u8], size_bytes: usize, read: impl FnOnce(&[u8]
     with_buffer(size_bytes, |bytes| expand_into(frame, size_bytes, bytes).then(|| read(bytes)))
 }
 
+/// Whether the bytes are one frame that holds data, and nothing else.
+pub fn is_one_frame(bytes: &[u8]) -> bool {
+    bytes.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes())
+        && zstd::zstd_safe::find_frame_compressed_size(bytes) == Ok(bytes.len())
+}
+
 /// It writes within the vector's capacity, and needs no window beside it.
 fn expand_into(frame: &[u8], size_bytes: usize, bytes: &mut Vec<u8>) -> bool {
     DECOMPRESSOR.with_borrow_mut(|coder| coder.decompress_to_buffer(frame, bytes)).is_ok_and(|len| len == size_bytes)

@@ -5,9 +5,9 @@
 //! little-endian. Carrying the last of those on over the table gives the blob's own checksum, which the index has. That
 //! covers the table, and the table each frame.
 
-use crate::compress::{with_expanded, with_frame};
+use crate::compress::{expand, is_one_frame, with_expanded, with_frame};
 use bytes::Bytes;
-use oncekv_types::{Base, checksum_after};
+use oncekv_types::{Base, Blob, Value, Version, checksum_after};
 use std::ops::Range;
 
 /// What each frame but the last expands to. It is a part of the stored format.
@@ -41,6 +41,25 @@ pub fn compress(bytes: &[u8], most_bytes: usize) -> Option<Bytes> {
     blob.extend((rows.len() as u32).to_le_bytes());
     blob.extend(rows);
     (blob.len() <= most_bytes).then(|| blob.into_boxed_slice().into())
+}
+
+/// For a blob from outside. `None` unless it is laid out just as [`compress`] would have, so that a read of any part of it
+/// gives what a read of the whole does.
+pub fn expand_strictly(blob: &Value, size_bytes: u32) -> Option<Vec<u8>> {
+    let stored = Blob { version: Version::default(), fingerprint: blob.fingerprint() };
+    let (base, blob) = (Base { blob: stored, expanded_bytes: Some(size_bytes) }, blob.bytes());
+    if size_bytes as usize <= FRAME_BYTES {
+        return is_one_frame(blob).then(|| expand(blob, size_bytes as usize))?;
+    }
+    let end = &blob[Table::place(base)?];
+    let head = [SKIPPABLE_MAGIC, (end.len() - HEAD_BYTES) as u32].map(u32::to_le_bytes);
+    let table = Table::read(base, end).filter(|_| end.starts_with(head.as_flattened()))?;
+    let mut bytes = Vec::with_capacity(size_bytes as usize);
+    for number in 0..table.ends.len() - 1 {
+        let frame = blob.get(table.frame(number)).filter(|frame| is_one_frame(frame))?;
+        table.with_expanded(number, frame, |part| bytes.extend_from_slice(part))?;
+    }
+    Some(bytes)
 }
 
 /// A table that has been checked.

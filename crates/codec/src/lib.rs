@@ -20,6 +20,7 @@ mod edits;
 mod excerpt;
 mod frames;
 mod sample;
+mod sent;
 mod sketch;
 mod step;
 
@@ -31,6 +32,7 @@ pub use excerpt::Excerpt;
 pub use frames::FRAME_BYTES;
 use oncekv_types::{Base, Blob, Fingerprint, Form, Item, Sketch, Value};
 pub use sample::looks_compressible;
+pub use sent::{compress_to_send, edits_to_send, expand_sent};
 pub use sketch::{Comparison, LEAST_SKETCHED_BYTES, sketch};
 
 /// What to store for a value.
@@ -105,8 +107,11 @@ pub fn base_of(item: &Item) -> Base {
 
 /// The value compressed, if that saves an eighth, and otherwise as it is.
 pub fn compress(value: &Value) -> Encoded {
+    if let Some(blob) = value.compressed() {
+        return Encoded { form: Form::Compressed { stored: blob.fingerprint() }, blob: blob.clone() };
+    }
     let bytes = value.bytes();
-    let frame = frames::compress(bytes, bytes.len() - bytes.len() / 8);
+    let frame = frames::compress(bytes, most_compressed_bytes(bytes.len()));
     let gives_value = |frame: &Bytes| compress::with_expanded(frame, bytes.len(), |back| back == bytes) == Some(true);
     match frame.filter(|frame| passes_check(gives_value(frame))).map(Value::new) {
         Some(blob) => Encoded { form: Form::Compressed { stored: blob.fingerprint() }, blob },
@@ -144,7 +149,11 @@ fn differ_from(value: &Value, ancestry: Ancestry, old: &[u8]) -> Difference {
     }
     // The bytes that the value no longer has may be most of what the base takes, if the others compress well.
     let together_bytes = base_bytes + delta.len();
-    if 2 * unused_bytes > base_bytes && frames::compress(bytes, together_bytes / 2).is_some() {
+    let halves_it = || match value.compressed() {
+        Some(blob) => blob.bytes().len() <= together_bytes / 2,
+        None => frames::compress(bytes, together_bytes / 2).is_some(),
+    };
+    if 2 * unused_bytes > base_bytes && halves_it() {
         return Difference::Drifted;
     }
     let blob = Value::new(delta);
@@ -174,6 +183,10 @@ pub fn decode(fingerprint: Fingerprint, form: Form, blobs: &[Value]) -> Option<V
         _ => return None,
     };
     Value::checked(bytes.into(), fingerprint)
+}
+
+fn most_compressed_bytes(size_bytes: usize) -> usize {
+    size_bytes - size_bytes / 8
 }
 
 fn expanded_bytes(Base { blob: Blob { fingerprint, .. }, expanded_bytes }: Base) -> usize {

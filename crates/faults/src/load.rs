@@ -271,7 +271,7 @@ impl User {
         self.send_perhaps_twice(change)
     }
 
-    /// A few appends or edits in a row, as an editor makes them.
+    /// A few appends, edits or saves in a row, as an editor makes them.
     fn edit(&mut self, key: String) -> bool {
         (0..self.rng.random_range(1..5)).all(|_| {
             let added_bytes = *[20, 400, 400, 5000].choose(&mut self.rng).expect("there are four");
@@ -283,7 +283,15 @@ impl User {
             let Some(found) = found else { return true };
             let start = self.rng.random_range(0..=found.bytes.len());
             let end = found.bytes.len().min(start + self.rng.random_range(0..added_bytes));
-            self.send_perhaps_twice(Change::edit(&key, &found, start..end, &unique))
+            let change = match self.rng.random_range(0..10) {
+                0..5 => Change::edit(&key, &found, start..end, &unique),
+                5 => Change {
+                    condition: Condition::Version(found.version.clone()),
+                    ..Change::save(&key, found, start..end, &unique, true)
+                },
+                kind => Change::save(&key, found, start..end, &unique, kind > 6),
+            };
+            self.send_perhaps_twice(change)
         })
     }
 

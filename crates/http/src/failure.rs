@@ -103,6 +103,7 @@ impl From<Error> for Failure {
             Error::ScanGone => (StatusCode::GONE, "scan_gone"),
             Error::TooManyVersions => (StatusCode::CONFLICT, "too_many_versions"),
             Error::IsCopy => (StatusCode::CONFLICT, "is_copy"),
+            Error::NeedsValue => (StatusCode::CONFLICT, oncekv_api::NEEDS_VALUE),
             Error::PointGone => (StatusCode::GONE, "point_gone"),
         };
         Self::new(status, code, error)

@@ -43,7 +43,9 @@ impl Api {
         let put = |value, attributes, guard| {
             commit(&large, Write { change: Change::Put { value, attributes, modified_unix_ms, guard }, ..write })
         };
-        staged.commit(attributes, put, Failure::is_unknown).await?
+        let mut reply = staged.commit(attributes, put, Failure::is_unknown).await??;
+        self.offer_codings(call, &mut reply);
+        Ok(reply)
     }
 
     pub(crate) async fn delete(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {

@@ -6,6 +6,7 @@ mod admin;
 mod audit;
 mod batch;
 mod body;
+mod coded;
 mod conditions;
 mod copy;
 mod cors;
@@ -68,6 +69,8 @@ pub struct Api {
     audit: OnceLock<Audit>,
     /// Unset if there are none.
     cors_origins: OnceLock<Vec<String>>,
+    /// Set if puts must come whole.
+    refuses_codings: OnceLock<()>,
     watchers: readiness::Watchers,
     scan_keep_alives: Arc<ScanKeepAlives>,
     collections: pieces::Collections,
@@ -123,6 +126,7 @@ impl Api {
             traffic: Traffic::new(),
             audit: OnceLock::new(),
             cors_origins: OnceLock::new(),
+            refuses_codings: OnceLock::new(),
             watchers: Default::default(),
             scan_keep_alives,
             collections: pieces::Collections::new(sweep_parts),
@@ -266,6 +270,7 @@ impl Api {
         match route.handler {
             _ if let Some(version) = &version => Box::pin(self.route_version(&call, name, version)).await,
             Handler::Get => self.get(&call, kv::key(&call, name, Role::ReadOnly)?).await,
+            Handler::Put if call.head.headers.contains_key(coded::VALUE) => self.put_coded(&call, name, upload).await,
             Handler::Put if call.head.headers.contains_key(oncekv_api::mirror::HEADER) => {
                 Box::pin(self.put_mirrored(&call, name, upload)).await
             }

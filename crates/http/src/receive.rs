@@ -24,6 +24,8 @@ pub fn check_headers(head: &Parts, route: &Route) -> Result<(), Failure> {
     let names_key = path.starts_with("/v1/kv/");
     for (name, text) in &head.headers {
         let instead = match name.as_str() {
+            "content-encoding" if head.headers.contains_key(crate::coded::VALUE) => continue,
+            oncekv_api::VALUE if !names_key || head.method != Method::PUT => "only a put by itself sets that",
             "content-encoding" if !text.as_bytes().eq_ignore_ascii_case(b"identity") => {
                 "a value is stored as it is sent, so note its coding in Oncekv-Attributes"
             }
@@ -113,7 +115,7 @@ pub fn now_header(call: &Call) -> (HeaderName, HeaderValue) {
     (HeaderName::from_static(NOW), httpdate::fmt_http_date(call.arrived).try_into().expect("a date is plain text"))
 }
 
-fn claims(headers: &HeaderMap) -> Result<Claims, ClaimError> {
+pub fn claims(headers: &HeaderMap) -> Result<Claims, ClaimError> {
     Claims::of(headers, DIGEST_HEADERS.into_iter().chain(["content-md5"]))
 }
 

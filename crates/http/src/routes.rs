@@ -42,6 +42,7 @@ impl Api {
         call.query.finish()?;
         let mut reply = self.counted_json(&call, || self.hints(&call, span.clone())).await?;
         reply.headers_mut().extend([now_header(&call)]);
+        self.offer_codings(&call, &mut reply);
         Ok(reply)
     }
 

@@ -25,19 +25,23 @@ class Base:
         deadline: float | None = None,
         bulk: bool = False,
         zone: str | None = None,
+        cache_bytes: int | None = None,
+        whole_values: bool = False,
     ) -> None:
         """Checks the settings, and connects to nothing yet.
 
         `endpoint` is any node's URL, or those of several. `ca_file` has certificates to trust in place of the system's.
         No new attempt at a request begins after `timeout` seconds, and `deadline` also ends one that is under way.
         The requests of a `bulk` client get only what others leave. Reads and puts go to the replicas in `zone`.
+
+        A put sends only what has changed in a value that the client has lately read or saved, and other text goes
+        compressed. `cache_bytes` bounds the memory for that, by default to 256 MiB. `whole_values` turns both off.
         """
         urls = [endpoint] if isinstance(endpoint, str) else list(endpoint)
         pem = None if ca_file is None else Path(ca_file).read_bytes()
         limit = None if deadline is None else timedelta(seconds=deadline)
-        self._new = partial(
-            _native.Client, urls, token and token.strip(), pem, timedelta(seconds=timeout), limit, bulk, zone
-        )
+        settings = timedelta(seconds=timeout), limit, bulk, zone, cache_bytes, whole_values
+        self._new = partial(_native.Client, urls, token and token.strip(), pem, *settings)
         self._made = os.getpid(), self._new()
 
     @property

@@ -108,6 +108,7 @@ pub fn warm_up(
 #[pymethods]
 impl Client {
     #[new]
+    #[expect(clippy::too_many_arguments, reason = "they are the settings that Python has by name")]
     fn new(
         endpoints: Vec<String>,
         token: Option<&str>,
@@ -116,6 +117,8 @@ impl Client {
         deadline: Option<Duration>,
         bulk: bool,
         zone: Option<&str>,
+        cache_bytes: Option<usize>,
+        whole_values: bool,
     ) -> PyResult<Self> {
         let mut urls = endpoints.iter().map(String::as_str);
         let mut builder = rust::Client::builder(urls.next().unwrap_or_default()).timeout(timeout);
@@ -123,6 +126,8 @@ impl Client {
         builder = token.into_iter().fold(builder, rust::Builder::token);
         builder = ca_pem.into_iter().fold(builder, rust::Builder::ca_pem);
         builder = zone.into_iter().fold(builder, rust::Builder::zone);
+        builder = cache_bytes.into_iter().fold(builder, rust::Builder::cache_bytes);
+        builder = if whole_values { builder.whole_values() } else { builder };
         builder = deadline.into_iter().fold(builder, rust::Builder::deadline);
         Ok(Self(Local::new(if bulk { builder.bulk() } else { builder }.build().map_err(exception)?)))
     }

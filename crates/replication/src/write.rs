@@ -202,7 +202,7 @@ pub fn name_hash(key: &Key, idempotency_key: &str) -> u64 {
 /// What the leader found that a client's patch does.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct EditCommand {
-    /// Of the patch.
+    /// Of the patch, unless it [stands for a put](Self::of_put).
     #[n(0)]
     pub body: Fingerprint,
     /// The effect is void unless the key has this version, or is absent as it was.
@@ -210,6 +210,13 @@ pub struct EditCommand {
     pub from: Option<Version>,
     #[n(2)]
     pub effect: Effect,
+}
+
+impl EditCommand {
+    /// For a put that came as a patch. Its [body](WriteCommand::body) is then the value's, so that the whole put repeats it.
+    pub fn of_put(value: Fingerprint, from: Option<Version>, effect: Effect) -> Self {
+        Self { body: Fingerprint { checksum: !value.checksum, ..value }, from, effect }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]

@@ -47,7 +47,7 @@ pub fn failed(error: Error) -> S3Error {
             let refusal = custom(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", error);
             return with_header(refusal, HeaderName::from_static(OVERLOAD), limit.name());
         }
-        Error::Unavailable | Error::ScanGone | Error::PointGone | Error::Unreadable => {
+        Error::Unavailable | Error::ScanGone | Error::PointGone | Error::Unreadable | Error::NeedsValue => {
             (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable")
         }
         Error::OutcomeUnknown | Error::OutcomeForgotten => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),

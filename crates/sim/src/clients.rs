@@ -25,7 +25,7 @@ pub struct Load {
     pub write_percent: u32,
     /// Of the writes.
     pub delete_percent: u32,
-    /// Of the writes: appends, and edits to the last value that was seen.
+    /// Of the writes: appends, and edits to the last value that was seen, some of them as puts.
     pub edit_percent: u32,
     /// Of the writes.
     pub batch_percent: u32,
@@ -71,6 +71,10 @@ pub(crate) struct Clients {
     pub holders: BTreeMap<u64, std::collections::BTreeSet<Key>>,
     /// By a patch's checksum, the value that it makes, until that is stored.
     edited: BTreeMap<u64, Bytes>,
+    /// By its checksum, each value that has been sent as a patched put.
+    pub saved: BTreeMap<u64, oncekv_types::Value>,
+    /// Those of the versions that have been put or read.
+    pub attributes: BTreeMap<Version, oncekv_types::Attributes>,
     /// The text last sent for each key.
     drafts: BTreeMap<Key, Vec<u8>>,
 }
@@ -191,7 +195,7 @@ impl Cluster {
     }
 
     /// By a client whose clock is nearly right, as a rule.
-    fn first_attempt(&mut self) -> Brief {
+    pub(crate) fn first_attempt(&mut self) -> Brief {
         let error_ms = self.dice.pick(&[0, 0, 0, -900, -900, 400, -60_000, 60_000]);
         Brief { unix_ms: self.unix_ms().saturating_add_signed(error_ms), is_again: false }
     }
@@ -240,6 +244,9 @@ impl Cluster {
                 let (mut patch, added) = (Vec::new(), &self.clients.fresh_text(16));
                 Edit { offset: Some(old.len() as u64), removed_bytes: 1, added }.write(&mut patch);
                 Write { condition: Condition::version(version), ..Self::patch_of(&name, patch) }
+            }
+            Some((version, old)) if self.dice.chance(45) => {
+                return self.draw_patched_put(&name, (version, &old), most_added_bytes);
             }
             Some((version, old)) => {
                 let (write, new) = self.edit(&name, version, &old, most_added_bytes);
@@ -312,6 +319,7 @@ impl Cluster {
                 self.after(wait, move |cluster| cluster.ask_if_loaded(client, again));
             }
             (Request::Get { key, .. }, Ok(Response::Found { item, value })) => {
+                self.clients.attributes.insert(item.version, item.attributes);
                 self.note_value(&key, item.version, value.map(|value| value.bytes().clone()));
             }
             (_, Ok(Response::Page(Page { cursor: Some(cursor), .. }))) if self.clients.load.is_some() => {
@@ -339,8 +347,16 @@ impl Cluster {
     }
 
     fn after_write(&mut self, client: u32, mut write: Write, answer: &Answer, think: Duration) {
+        let whole = self.whole_put(&write);
+        if let Some(whole) = whole.clone().filter(|_| *answer == Err(Error::NeedsValue)) {
+            return self.after(think, move |cluster| cluster.ask_if_loaded(client, Request::Write(whole)));
+        }
         if let Ok(Response::Written(Outcome::Stored { version, .. })) = answer {
-            let value = match &write.change {
+            let change = &whole.as_ref().unwrap_or(&write).change;
+            if let Change::Put { attributes, .. } = change {
+                self.clients.attributes.insert(*version, attributes.clone());
+            }
+            let value = match change {
                 Change::Patch(patch) => self.clients.edited.remove(&patch.edits.fingerprint().checksum),
                 change => change.body().map(|value| value.bytes().clone()),
             };
@@ -354,6 +370,7 @@ impl Cluster {
         let remembered = write.idempotency_key.is_some() && self.remembers_retries();
         if remembered && self.dice.chance(retry_percent) {
             let may_have_applied = matches!(answer, Ok(_) | Err(Error::OutcomeUnknown));
+            write = whole.filter(|_| self.dice.chance(50)).unwrap_or(write);
             write.brief.iter_mut().for_each(|brief| brief.is_again |= may_have_applied);
             if matches!(write.change, Change::Put { .. }) && write.brief.is_none() && self.dice.chance(15) {
                 write.change = self.write("", Some(100)).change;

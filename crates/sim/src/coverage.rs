@@ -86,7 +86,9 @@ impl Coverage {
                 Request::Write(Write { change: Change::Patch(patch), .. }),
                 Ok(Response::Written(Outcome::Stored { .. })),
             ) => {
-                if patch.reach.is_append {
+                if patch.put.is_some() {
+                    "answer: stored from a patch"
+                } else if patch.reach.is_append {
                     "answer: appended"
                 } else {
                     "answer: edited"
@@ -121,6 +123,7 @@ impl Coverage {
             (_, Err(Error::TooManyVersions)) => "answer: too many versions",
             (_, Err(Error::Unreadable)) => "answer: unreadable",
             (_, Err(Error::IsCopy)) => "answer: is a copy",
+            (_, Err(Error::NeedsValue)) => "answer: a put needs its value",
             (_, Err(Error::Revoked)) => "answer: revoked",
         });
     }

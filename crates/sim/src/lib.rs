@@ -33,6 +33,7 @@ mod missed_moves;
 mod nemesis;
 mod network;
 mod outage;
+mod patched_puts;
 mod process;
 mod purges;
 mod readers;

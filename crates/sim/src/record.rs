@@ -4,8 +4,8 @@ use crate::{calls::Call, causes::Causes, front::is_front_key, stamps::Sightings}
 use oncekv_history::{self as history, Action, Body, Entry, Link, Operation, Seen};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Change, Condition, DeleteSpan, Edit, Error, Item, Key, Misfit, Outcome, Page, Scan, ScanEntry, Space, Span, Unique,
-    Value, Versions, Write,
+    Change, Condition, DeleteSpan, Edit, Error, Item, Key, Misfit, Outcome, Page, Patch, Scan, ScanEntry, Space, Span,
+    Unique, Value, Versions, Write,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -39,6 +39,18 @@ struct Sums {
 }
 
 impl Sums {
+    /// A save that may go as a patch may keep its base's attribute, as an edit does.
+    fn on_write(&mut self, change: &Change) {
+        let (checksum, attributes) = match change {
+            Change::Put { value, attributes, .. } => (value.fingerprint().checksum, attributes),
+            Change::Patch(Patch { put: Some(put), .. }) => (put.fingerprint.checksum, &put.attributes),
+            _ => return,
+        };
+        if attributes.get("sum").is_none_or(|sum| sum.parse() == Ok(checksum)) {
+            self.on_put(checksum);
+        }
+    }
+
     fn on_put(&mut self, checksum: u64) {
         assert!(!self.with_another.contains(&checksum), "wrong answer: the value {checksum} had other attributes");
         self.put.insert(checksum);
@@ -70,6 +82,7 @@ fn seen(item: &Item, value: Option<&Value>, wanted: bool, sums: &mut Sums) -> Se
 }
 
 pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> history::Write {
+    let is_edit = matches!(write.change, Change::Patch(Patch { put: None, .. }));
     let outcome = match answer {
         Ok(Response::Written(outcome)) => match outcome {
             Outcome::Stored { version, .. } => history::Outcome::Stored { version: version.to_string() },
@@ -84,9 +97,7 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
             Outcome::NotMirrored(_) if matches!(write.change, Change::Mirror(_)) => history::Outcome::Refused,
             Outcome::Misfit(Misfit::Absent) => history::Outcome::NotFound,
             Outcome::Misfit(Misfit::OutOfRange) => history::Outcome::OutOfRange,
-            Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::InPieces)
-                if matches!(write.change, Change::Patch(_)) =>
-            {
+            Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::InPieces) if is_edit => {
                 history::Outcome::Refused
             }
             _ => panic!("wrong answer: a write got {outcome:?}"),
@@ -99,12 +110,15 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
             | Error::TooManyVersions
             | Error::IsCopy,
         ) => history::Outcome::Refused,
-        Err(Error::Unreadable) if matches!(write.change, Change::Patch(_)) => history::Outcome::Refused,
+        Err(Error::Unreadable) if is_edit => history::Outcome::Refused,
+        Err(Error::NeedsValue) if matches!(write.change, Change::Patch(Patch { put: Some(_), .. })) => {
+            history::Outcome::Refused
+        }
         Err(Error::OutcomeUnknown | Error::OutcomeForgotten) => history::Outcome::Unknown,
         other => panic!("wrong answer: a write got {other:?}"),
     };
     let condition = match (&write.condition.if_match, &write.condition.if_none_match) {
-        (None, None) if matches!(write.change, Change::Patch(_)) => history::Condition::Present,
+        (None, None) if is_edit => history::Condition::Present,
         (None, None) => history::Condition::Always,
         (None, Some(Versions::Any)) => history::Condition::Absent,
         (Some(Versions::OneOf(one)), None) if one.len() == 1 => history::Condition::Version(one[0].to_string()),
@@ -113,6 +127,9 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
     let body = match &write.change {
         Change::Put { value, .. } => {
             Some(Body { size_bytes: value.size_bytes(), checksum: value.fingerprint().checksum })
+        }
+        Change::Patch(Patch { put: Some(put), .. }) => {
+            Some(Body { size_bytes: put.fingerprint.size_bytes.into(), checksum: put.fingerprint.checksum })
         }
         Change::Patch(patch) if condition == history::Condition::Present => {
             Edit::take(&mut &patch.edits.bytes()[..]).map(|append| Body::of(append.added))
@@ -191,7 +208,8 @@ impl Record {
             (Request::Write(Write { change: Change::Nothing, .. }), _) => {}
             (Request::Write(sent), _) if sent.key.is_in(Space::User) && !is_front_key(&sent.key) => {
                 push(Action::Write(write(sent, answer, &self.patched)));
-                self.note_written(&sent.key, sent.change.body().filter(|_| matches!(sent.change, Change::Put { .. })));
+                self.sums.on_write(&sent.change);
+                self.note_written(&sent.key, None);
             }
             (Request::Batch(batch), _) => {
                 let (client, action) = (call.client.unwrap_or(0), Action::Batch(self.batch(batch, answer)));

@@ -3,7 +3,7 @@
 //! A *patch* is a run of edits. Each is a line `OFFSET REMOVED ADDED`, in decimal bytes, and then `ADDED` raw bytes.
 //! Offsets are in the old value, ascend, and don't overlap. The offset `end` is the old value's length.
 
-use crate::{Fingerprint, Item, MAX_VALUE_BYTES, Patches, Value, Version, format};
+use crate::{Attributes, Fingerprint, Item, MAX_VALUE_BYTES, Patches, Value, Version, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -127,11 +127,30 @@ pub struct Patch {
     /// About the new value.
     #[n(2)]
     pub claims: Vec<Claim>,
+    /// Format 7.
+    #[n(3)]
+    pub put: Option<Box<PatchedPut>>,
+}
+
+/// A put whose client sends only a patch to an earlier value. It is judged, remembered and answered as that put would be,
+/// or else refused with [`Error::NeedsValue`](crate::Error::NeedsValue).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct PatchedPut {
+    /// The version that the patch is to.
+    #[n(0)]
+    pub base: Version,
+    #[n(1)]
+    pub attributes: Attributes,
+    /// The new value's, on its client's word. So this and the digest go into its receipt, and never into an item.
+    #[n(2)]
+    pub fingerprint: Fingerprint,
+    #[n(3)]
+    pub digest: u64,
 }
 
 impl Patch {
     pub fn new(edits: Bytes, claims: Vec<Claim>) -> Result<Self, BadPatch> {
-        Ok(Self { reach: Reach::of(&edits)?, edits: Value::new(edits), claims })
+        Ok(Self { reach: Reach::of(&edits)?, edits: Value::new(edits), claims, put: None })
     }
 }
 

@@ -39,6 +39,9 @@ pub enum Error {
          with `oncekv mirror PREFIX --to URL --promote`"
     )]
     IsCopy,
+    /// Format 7. For a [`PatchedPut`](crate::PatchedPut). It was not applied, and says nothing of other attempts.
+    #[error("the edits can't be made to the key's value now; nothing changed, so send the value itself")]
+    NeedsValue,
 }
 
 /// What a request waits for, and is refused for once it has waited too long.
@@ -90,7 +93,7 @@ impl Limit {
 }
 
 /// An error travels as one number. Those from 40 are format 3, 48 is format 4, those from 49 format 5, and those from 100 format 7.
-const NUMBERS: [(u8, Error); 21] = [
+const NUMBERS: [(u8, Error); 22] = [
     (0, Error::Overloaded(Limit::Unknown)),
     (1, Error::Unavailable),
     (2, Error::OutcomeUnknown),
@@ -111,6 +114,7 @@ const NUMBERS: [(u8, Error); 21] = [
     (80, Error::PointGone),
     (90, Error::TooManyVersions),
     (100, Error::IsCopy),
+    (110, Error::NeedsValue),
     (170, Error::Overloaded(Limit::UndoneRule)),
 ];
 

@@ -4,7 +4,7 @@ use crate::{Attributes, Stamped, Tail, Version, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
 
@@ -57,6 +57,10 @@ pub struct Value {
     #[serde(skip)]
     #[cbor(skip)]
     digest: Option<std::num::NonZeroU64>,
+    /// If it arrived so.
+    #[serde(skip)]
+    #[cbor(skip)]
+    compressed: Option<Arc<Value>>,
 }
 
 impl PartialEq for Value {
@@ -68,7 +72,12 @@ impl PartialEq for Value {
 impl Value {
     pub fn new(bytes: Bytes) -> Self {
         let size_bytes = bytes.len().try_into().expect("callers refuse values over the limit");
-        Self { fingerprint: Fingerprint { size_bytes, checksum: checksum(&bytes) }, bytes, digest: None }
+        Self {
+            fingerprint: Fingerprint { size_bytes, checksum: checksum(&bytes) },
+            bytes,
+            digest: None,
+            compressed: None,
+        }
     }
 
     /// `None` unless these are the bytes that the fingerprint was taken of.
@@ -78,7 +87,7 @@ impl Value {
 
     /// In memory of its own, so that it keeps no larger buffer alive.
     pub fn copied(&self) -> Self {
-        Self { bytes: Bytes::copy_from_slice(&self.bytes), ..*self }
+        Self { bytes: Bytes::copy_from_slice(&self.bytes), compressed: None, ..*self }
     }
 
     /// See [`Change::digest`](crate::Change::digest).
@@ -89,6 +98,15 @@ impl Value {
     /// For the thread that has the bytes in its cache, to spare another reading them.
     pub fn take_digest(&mut self) {
         self.digest = self.digest().try_into().ok();
+    }
+
+    /// `blob` must have been decoded, and have given these bytes. It may then be stored with no further check.
+    pub fn with_compressed(self, blob: Value) -> Self {
+        Self { compressed: Some(blob.into()), ..self }
+    }
+
+    pub fn compressed(&self) -> Option<&Value> {
+        self.compressed.as_deref()
     }
 
     pub fn fingerprint(&self) -> Fingerprint {

@@ -1,6 +1,6 @@
 //! The parts of one write, and how it can end.
 
-use crate::{Attributes, Condition, Format, Key, Misfit, Permit, ReceiptOptions, Value, Version};
+use crate::{Attributes, Condition, Format, Key, Misfit, Patch, Permit, ReceiptOptions, Value, Version};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ pub enum Change {
     #[n(1)]
     Delete,
     #[n(2)]
-    Patch(#[n(0)] crate::Patch),
+    Patch(#[n(0)] Patch),
     /// Format 5. It only leaves a receipt, and so settles a call that was refused before it came to write.
     #[n(3)]
     Nothing,
@@ -61,6 +61,7 @@ impl Change {
     pub fn digest(&self) -> Option<u64> {
         match self {
             Self::Put { guard: Some(guard), .. } => guard.digest,
+            Self::Patch(Patch { put: Some(put), .. }) => Some(put.digest),
             Self::Batch(batch) => Some(batch.digest),
             Self::Erase(id) => Some(xxhash_rust::xxh3::xxh3_64(&crate::format::encode(id))),
             _ => self.body().map(Value::digest),
@@ -70,6 +71,7 @@ impl Change {
     /// What a receipt keeps of its body. A patch's differs from that of a put of the same bytes.
     pub fn fingerprint(&self) -> Option<crate::Fingerprint> {
         match self {
+            Self::Patch(Patch { put: Some(put), .. }) => return Some(put.fingerprint),
             Self::Batch(_) => return Some(crate::BATCH_BODY),
             Self::Erase(_) => return Some(crate::ERASURE_BODY),
             _ => {}
@@ -128,7 +130,7 @@ impl Write {
     pub fn format(&self) -> Format {
         match self.change {
             Change::Put { modified_unix_ms: Some(date), .. } if date.rule_since.is_some() => Format::SEVENTH,
-            Change::Stage(_) => Format::SEVENTH,
+            Change::Stage(_) | Change::Patch(Patch { put: Some(_), .. }) => Format::SEVENTH,
             _ => Format::OLDEST,
         }
     }

@@ -60,6 +60,9 @@ impl Options {
         let api = Api::new(service.clone(), gate.clone(), access, s3.buckets(), sweep_parts);
         audit.into_iter().for_each(|audit| api.keep_audit(audit));
         api.allow_origins(config.http.cors_origins.clone());
+        if config.compression.enabled == Some(false) || !config.compression.except.is_empty() {
+            api.refuse_codings();
+        }
         let counter = api.clone();
         gate.listen(s3_listener, tls.clone(), move |request| {
             let (counter, s3) = (counter.clone(), s3.clone());

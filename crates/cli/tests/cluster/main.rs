@@ -11,6 +11,7 @@ mod bad_input;
 mod batches;
 mod changes;
 mod client;
+mod coded_puts;
 mod commands;
 mod copied_rules;
 mod damage;

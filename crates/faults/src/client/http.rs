@@ -50,10 +50,14 @@ impl Client {
     }
 
     pub fn write(&self, change: &Change) -> Outcome {
-        let idempotency = change.idempotency_key.clone().map(|name| ("idempotency-key", name));
-        let headers = change.headers().chain(idempotency);
-        let request = headers.fold(self.on_key(change.method(), &change.key), |it, (name, text)| it.header(name, text));
-        self.add_write(change, &self.send(request, change.bytes()), |reply| match reply.status {
+        let request = || {
+            let idempotency = change.idempotency_key.clone().map(|name| ("idempotency-key", name));
+            let headers = change.headers().chain(idempotency);
+            headers.fold(self.on_key(change.method(), &change.key), |it, (name, text)| it.header(name, text))
+        };
+        let sent = self.send_coded(request(), change).unwrap_or_else(|| self.send(request(), change.bytes()));
+        self.note_codings(&sent);
+        self.add_write(change, &sent, |reply| match reply.status {
             412 => Some(Outcome::ConditionFailed { current: reply.etag() }),
             404 if change.patch.is_some() => Some(Outcome::NotFound),
             422 => Some(Outcome::IdempotencyMismatch),

@@ -4,6 +4,7 @@
 
 mod access;
 mod batches;
+mod coded;
 mod http;
 mod reader;
 mod s3;
@@ -28,7 +29,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, LazyLock,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -66,13 +67,22 @@ pub struct Change {
     pub value: Option<Arc<Vec<u8>>>,
     /// What an edit sends instead.
     pub patch: Option<Arc<Vec<u8>>>,
+    /// For a put: an earlier value of its key, to which it may send edits.
+    pub base: Option<Arc<Found>>,
     pub condition: Condition,
     pub idempotency_key: Option<String>,
 }
 
 impl Change {
     pub fn delete(key: &str) -> Self {
-        Self { key: key.into(), value: None, patch: None, condition: Condition::Always, idempotency_key: None }
+        Self {
+            key: key.into(),
+            value: None,
+            patch: None,
+            base: None,
+            condition: Condition::Always,
+            idempotency_key: None,
+        }
     }
 
     /// The value is incompressible and, from 8 bytes on, unlike any other.
@@ -106,6 +116,13 @@ impl Change {
             condition: Condition::Version(found.version.clone()),
             ..Self::put_value(key, new)
         }
+    }
+
+    /// The same edit, as a put. With the note spoilt, its value has a new type, which the put must set.
+    pub fn save(key: &str, found: Found, removed: Range<usize>, unique: &[u8], keeps_type: bool) -> Self {
+        let edited = Self::edit(key, &found, removed, unique).value.expect("an edit has one");
+        let value = edited[..edited.len() - if keeps_type { 0 } else { 1 }].to_vec();
+        Self { base: Some(found.into()), ..Self::put_value(key, value) }
     }
 
     fn bytes(&self) -> &[u8] {
@@ -191,12 +208,23 @@ pub struct Client {
     node: usize,
     patience: Duration,
     agent: Agent,
+    /// Some node has said that puts may come compressed, or as edits.
+    has_codings: Arc<AtomicBool>,
 }
 
 impl Client {
     pub fn new(endpoints: &[Endpoint], access: &Access, record: Arc<Record>) -> Self {
         let (agent, access) = (agent(access), access.clone());
-        Self { id: 0, record, access, endpoints: endpoints.into(), node: 0, patience: PATIENCE, agent }
+        Self {
+            id: 0,
+            record,
+            access,
+            endpoints: endpoints.into(),
+            node: 0,
+            patience: PATIENCE,
+            agent,
+            has_codings: Arc::default(),
+        }
     }
 
     /// Another client, with connections of its own.

@@ -6,6 +6,9 @@
 //! A short patch joins the item's tail, as it came, and the value is not even read. When the tail is full, the new value
 //! is stored as a put's would be. As with a delta, a tail is begun only on a blob that all members hold.
 //! `journal/edits.md` has the costs.
+//!
+//! A [put that comes as a patch](PatchedPut) goes the same way. But its client has the value, so whatever would refuse or
+//! delay an edit has it send that instead. Such a refusal decides nothing, and so needs no entry.
 
 use super::{admission::Ready, encoder::Encoder};
 use crate::{
@@ -21,7 +24,8 @@ use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{Action, EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
 use oncekv_types::{
-    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, Value, Versions, is_derived,
+    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, Value, Versions,
+    is_derived,
 };
 use std::sync::Arc;
 
@@ -81,7 +85,10 @@ impl Editor {
         let from = draft.record.as_ref().map(|record| record.item.version);
         let mut folded = None;
         let effect = self.effect(draft, asked, has_more, &mut folded).await?;
-        let edit = EditCommand { body: asked.patch.edits.fingerprint(), from, effect };
+        let edit = match &asked.patch.put {
+            Some(put) => EditCommand::of_put(put.fingerprint, from, effect),
+            None => EditCommand { body: asked.patch.edits.fingerprint(), from, effect },
+        };
         asked.write.command.action = Action::Edit(edit, folded);
         Ok(())
     }
@@ -95,7 +102,12 @@ impl Editor {
         folded: &mut Option<Put>,
     ) -> Served<Effect> {
         let (command, record) = (&asked.write.command, draft.record.as_deref());
-        let does_nothing = !command.condition.holds(record.map(|it| &it.item)) || self.is_repeat(draft, command)?;
+        let put = asked.patch.put.as_deref();
+        if put.is_some_and(|put| !record.is_some_and(|record| self.is_base(record, &asked.patch, put))) {
+            return Err(Error::NeedsValue.into());
+        }
+        let does_nothing =
+            !command.condition.holds(record.map(|it| &it.item)) || (put.is_none() && self.is_repeat(draft, command)?);
         draft.idempotency_keys.extend(command.idempotency_key.clone());
         if does_nothing {
             return Ok(Effect::Nothing);
@@ -111,6 +123,9 @@ impl Editor {
         let Patch { edits, claims, .. } = &asked.patch;
         let limit_bytes = self.tail_limit_bytes(draft.key, item, &asked.patch, size_bytes, has_more);
         let joins_tail = self.cx.env(|env| env.store.has_all_blobs(record))
+            && put.is_none_or(|put| {
+                item.attributes.iter().filter(|(name, _)| !is_derived(name)).eq(put.attributes.iter())
+            })
             && item.tail_bytes() + edits.bytes().len() < limit_bytes
             && (item.tail.is_some() || self.encoder.spreads(asked.write.range, item.blob().version).await);
         if !joins_tail || !claims.is_empty() {
@@ -126,20 +141,31 @@ impl Editor {
                 return Ok(Effect::Refuse(Misfit::WrongDigest));
             };
             if !joins_tail {
-                let (put, blob) = Box::pin(self.fold(draft.key, item, &asked.write, value)).await?;
-                (*folded, asked.write.blob) = (Some(put), Some(blob));
+                if put.is_some_and(|put| put.fingerprint != value.0.fingerprint()) {
+                    return Err(Error::NeedsValue.into());
+                }
+                let (mut stored, blob) = Box::pin(self.fold(draft.key, item, &asked.write, value)).await?;
+                put.iter().for_each(|put| stored.attributes = put.attributes.clone());
+                (*folded, asked.write.blob) = (Some(stored), Some(blob));
                 return Ok(Effect::Put);
             }
         }
         // It is dated as it applies.
         let extension = item.extension(edits.bytes().clone(), size_bytes as u32, 0);
-        if has_more {
+        // A put may be a repeat, on which nothing must build.
+        if has_more && put.is_none() {
             let item = item.extended(asked.write.version, &extension);
             Arc::make_mut(draft.record.as_mut().expect("it has an item")).item = item;
         } else {
             draft.is_closed = true;
         }
         Ok(Effect::Extend(extension))
+    }
+
+    fn is_base(&self, record: &Record, patch: &Patch, put: &PatchedPut) -> bool {
+        record.item.version == put.base
+            && patch.reach.size_after(&record.item) == Ok(put.fingerprint.size_bytes.into())
+            && self.encoder.has_all_blobs(record)
     }
 
     /// A repeat does nothing, so the round's later edits must not build on it. One that names a version fails its
@@ -167,7 +193,7 @@ impl Editor {
         let keeps_all = self.cx.env(|env| env.keep(key)).is_some_and(|keep| keep.every_s.is_none());
         let most_bytes = if keeps_all { most_bytes.min(KEPT_TAIL_BYTES) } else { most_bytes };
         // Those behind it may all do nothing, and leave this tail for good. An append's hides no removed bytes.
-        if has_more && patch.reach.is_append && patch.claims.is_empty() {
+        if has_more && patch.reach.is_append && patch.claims.is_empty() && patch.put.is_none() {
             return most_bytes;
         }
         // The removed bytes may be those that didn't compress. With a delta, the blobs may be twice too large already.
@@ -182,17 +208,22 @@ impl Editor {
 
     /// `None` if it has not the digests that are claimed for it.
     async fn new_value(&self, key: &Key, item: &Item, patch: &Patch) -> Served<Option<(Value, ExpandedBase)>> {
-        let blobs = self.blobs(key, item).await?;
+        let is_put = patch.put.is_some();
+        let blobs = self.blobs(key, item, is_put).await?;
         let (item, Patch { edits, claims, .. }) = (item.clone(), patch.clone());
         let bytes = item.size_bytes() + item.stored_bytes() + edits.size_bytes();
         let work = move || {
             let (value, base) = oncekv_codec::fold(&item, &blobs, edits.bytes())?;
             Some(has_digests(&value, claims).then_some((value, base)))
         };
-        Ok(self.cx.compute_on(Some(bytes), work).await.ok_or(Error::Unreadable)?)
+        Ok(self.cx.compute_on(Some(bytes), work).await.ok_or(if is_put {
+            Error::NeedsValue
+        } else {
+            Error::Unreadable
+        })?)
     }
 
-    async fn blobs(&self, key: &Key, item: &Item) -> Served<Vec<Value>> {
+    async fn blobs(&self, key: &Key, item: &Item, is_put: bool) -> Served<Vec<Value>> {
         let cached = Vec::from_iter(item.blobs().map(|blob| self.encoder.cached(blob.version)));
         if cached.iter().all(Option::is_some) {
             return Ok(cached.into_iter().flatten().collect());
@@ -207,7 +238,11 @@ impl Editor {
                 Served::Ok(located.zip(&cached).filter(|(_, it)| it.is_none()).map(|(blob, _)| blob).collect())
             })
         };
-        let mut read = self.repair.read_or_fetch(locate()?).await?.into_iter();
+        let read = match is_put {
+            true => self.encoder.read_soon(locate()?).await.ok_or(Error::NeedsValue)?.into_iter().map(Some).collect(),
+            false => self.repair.read_or_fetch(locate()?).await?,
+        };
+        let mut read = read.into_iter();
         match cached.iter().map(|cached| cached.clone().or_else(|| read.next()?)).collect() {
             Some(blobs) => Ok(blobs),
             None => locate().and(Err(Error::Unreadable.into())),

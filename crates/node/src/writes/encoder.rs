@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures_util::future::{Either, select};
 use oncekv_codec::{Ancestry, Comparison, Difference, Encoded, ExpandedBase};
 use oncekv_replication::Surroundings;
-use oncekv_storage::{Record, Result};
+use oncekv_storage::{Located, Record, Result};
 use oncekv_types::{Blob, Error, Form, Item, Key, Limit, RangeId, Span, Value, Version};
 use oncekv_wire::Refusal;
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -250,6 +250,7 @@ impl Encoder {
     async fn whole(&self, put: &Subject<'_>) -> Encoded {
         let value = put.value.clone();
         match put.looks_compressible {
+            true if value.compressed().is_some() => oncekv_codec::compress(&value),
             true => self.cx.compute_on(Some(value.size_bytes()), move || oncekv_codec::compress(&value)).await,
             false => Encoded { blob: value, form: Form::Plain },
         }
@@ -369,6 +370,17 @@ impl Encoder {
         let values = self.patiently(read.patience, self.cx.values(reading)).await;
         self.state.with(|state| state.base_reads.end(read));
         Ok(values.and_then(|mut values| values.pop()?).map(|blob| BaseBlob { blob, was_cached: false }))
+    }
+
+    /// For a put that can do without these blobs. `None` if any is damaged, or the disk is slow to give them.
+    pub async fn read_soon(&self, blobs: Vec<Located>) -> Option<Vec<Value>> {
+        let (bytes, write) =
+            (blobs.iter().map(|it| u64::from(it.fingerprint.size_bytes)).sum(), self.cx.env(|env| env.unique()));
+        let read = self.state.with(|state| state.base_reads.begin(write, bytes, self.cx.now(), false))?;
+        let reading = self.cx.env(|env| env.store.read(blobs));
+        let values = self.patiently(read.patience, self.cx.values(reading)).await;
+        self.state.with(|state| state.base_reads.end(read));
+        values?.into_iter().collect()
     }
 
     /// A follower can only guess, and its leader checks.

@@ -29,7 +29,7 @@ use oncekv_service::Response;
 use oncekv_storage::Record;
 use oncekv_types::{
     Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
-    RangeId, Rules, Selector, Stage, Term, Version, VersionId, Write,
+    Patch, RangeId, Rules, Selector, Stage, Term, Version, VersionId, Write,
 };
 use oncekv_wire::{DiskQueue, Encoding, Refusal};
 use std::{sync::Arc, time::Duration};
@@ -125,10 +125,11 @@ impl Leader {
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
         let waiter = Waiter { caller, tenant: Tenant::of(permit, &key), since };
-        let is_plain = matches!(change, Change::Put { .. } | Change::Delete)
-            && condition == Condition::default()
-            && options.is_none()
-            && keep.is_none();
+        let is_plain =
+            matches!(change, Change::Put { .. } | Change::Patch(Patch { put: Some(_), .. }) | Change::Delete)
+                && condition == Condition::default()
+                && options.is_none()
+                && keep.is_none();
         let (idempotency_key, brief) =
             self.cx.env(|env| briefs::sort(env, &key, idempotency_key, brief.filter(|_| is_plain)));
         let digest =
@@ -151,6 +152,10 @@ impl Leader {
         let (key, version, (fate, told)) = (attempt.write.key.clone(), attempt.version, oneshot::channel());
         let is_first = {
             let (write, Change::Patch(patch), _) = self.unpack(*attempt) else { unreachable!("it is an edit") };
+            // Its base is about to go, and waiting for that would only hold up the key's other puts.
+            if patch.put.is_some() && self.turns.is_taken(&key) {
+                return Err(Error::NeedsValue.into());
+            }
             let edit = Asked { write, patch, fate };
             if self.turns.turns_away(&edit, self.cx.env(|env| env.settings.waiting_bytes) / 2) {
                 return Err(Error::Overloaded(Limit::Contention).into());

@@ -56,6 +56,11 @@ impl Turns {
         Share { turns: self, key: key.clone() }
     }
 
+    /// Whether any write to the key is under way.
+    pub fn is_taken(&self, key: &Key) -> bool {
+        self.0.with(|state| state.sharers.contains_key(key) || state.edited.contains_key(key))
+    }
+
     /// `most_bytes` bounds the memory that waiting edits take.
     pub fn turns_away(&self, edit: &Asked, most_bytes: u64) -> bool {
         self.0.with(|state| state.waiting.turns_away(edit.weight_bytes(), most_bytes))

@@ -59,7 +59,7 @@ fn batches() {
     let (mut golden, source) = (Golden::default(), Source { key: key(), condition: condition(), shared: Some(UNIQUE) });
     golden.variants([
         Action::Put { value: value(), attributes: attributes() },
-        Action::Edit(Patch { edits: value(), reach: Default::default(), claims: Vec::new() }),
+        Action::Edit(Patch { edits: value(), reach: Default::default(), claims: Vec::new(), put: None }),
         Action::Delete,
         Action::Check,
         Action::Copy(source.clone()),

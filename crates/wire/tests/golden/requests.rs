@@ -373,6 +373,7 @@ fn answers() {
         Error::PointGone,
         Error::TooManyVersions,
         Error::IsCopy,
+        Error::NeedsValue,
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -484,4 +485,12 @@ fn a_token_s_permit_keeps_its_bytes() {
     let (mut golden, tenant) = (Golden::default(), NameHash::of("a/"));
     golden.record(Permit { tenant: Some(tenant), ..write().permit.unwrap() }).record(Permit::irrevocable(tenant));
     insta::assert_snapshot!(golden.to_string());
+}
+
+#[test]
+fn patched_put() {
+    let put = oncekv_types::PatchedPut { base: UNIQUE, attributes: attributes(), fingerprint: FINGERPRINT, digest: 5 };
+    let mut golden = Golden::default();
+    golden.record(Patch { put: Some(put.into()), ..Patch::new("1 2 3\nabc".into(), Vec::new()).unwrap() });
+    insta::assert_snapshot!(golden);
 }

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 82] = [
+pub const BUGS: [Bug; 84] = [
     Bug {
         name: "unsynced-leader-counts-itself",
         edit: (
@@ -315,6 +315,18 @@ pub const BUGS: [Bug; 82] = [
     Bug {
         name: "apply-edit-to-any-version",
         edit: ("crates/node/src/replicas/decide.rs", "edit.from != current", "false && edit.from != current"),
+    },
+    Bug {
+        name: "patch-a-put-onto-any-base",
+        edit: ("crates/node/src/writes/editor.rs", "record.item.version == put.base", "true"),
+    },
+    Bug {
+        name: "patched-put-keeps-attributes",
+        edit: (
+            "crates/node/src/writes/editor.rs",
+            "stored.attributes = put.attributes.clone()",
+            "_ = (&mut stored, put)",
+        ),
     },
     Bug {
         name: "round-forgets-an-edit",
