@@ -19,7 +19,7 @@ pub struct BatchCommand {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum BatchPhase {
-    /// The write is a put to a [staged key](Key::is_staged).
+    /// The write is a put to a [staged key](Key::is_staged). From format 7 it may be a delta, on the base of its one clause's key.
     #[n(0)]
     Stage,
     /// Locks each clause's key with an intent.
@@ -45,6 +45,9 @@ pub enum BatchPhase {
     /// Each clause's key is a staged one, and gets the item that it borrows. A replica that lacks the blobs has to fetch them.
     #[n(4)]
     Borrow,
+    /// Format 7. Its one clause's key is a staged one, and gets the item that it extends.
+    #[n(5)]
+    Extend,
 }
 
 impl BatchCommand {
@@ -53,14 +56,24 @@ impl BatchCommand {
         self.clauses.iter().filter_map(Clause::taken)
     }
 
-    /// Its clauses', and the staged ones that they take.
+    /// The key whose blobs a staged delta or tail builds on.
+    pub fn lender(&self) -> Option<&Key> {
+        match self.phase {
+            BatchPhase::Stage => Some(&self.clauses.first()?.key),
+            BatchPhase::Extend => Some(self.clauses.first()?.extended()?.0),
+            _ => None,
+        }
+    }
+
+    /// Its clauses', the staged ones that they take, and the one that they extend.
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
-        self.clauses.iter().map(|clause| &clause.key).chain(self.taken().filter(|key| key.is_staged()))
+        let extended = self.lender().filter(|_| self.phase == BatchPhase::Extend);
+        self.clauses.iter().map(|clause| &clause.key).chain(self.taken().filter(|key| key.is_staged())).chain(extended)
     }
 
     /// Whether it gives any key an item.
     pub fn stores(&self) -> bool {
-        self.phase == BatchPhase::Borrow || self.taken().next().is_some()
+        matches!(self.phase, BatchPhase::Borrow | BatchPhase::Extend) || self.taken().next().is_some()
     }
 
     /// Whether it can wait for another batch's locks with no risk of a deadlock.
@@ -68,7 +81,7 @@ impl BatchCommand {
         match &self.phase {
             BatchPhase::Prepare { waits } => *waits,
             BatchPhase::Commit { prepared, .. } => prepared.is_empty(),
-            BatchPhase::Stage | BatchPhase::Borrow | BatchPhase::Refuse(_) => false,
+            BatchPhase::Stage | BatchPhase::Borrow | BatchPhase::Extend | BatchPhase::Refuse(_) => false,
         }
     }
 }

@@ -179,7 +179,7 @@ impl WriteCommand {
         let keeping = self.keep.as_deref().map(HistoryChange::of);
         let (keys, histories, based_on) = match &self.action {
             Action::Batch(batch) => {
-                let (keys, bases) = (batch.keys().collect(), all_blobs(batch.taken()));
+                let (keys, bases) = (batch.keys().collect(), all_blobs(batch.taken().chain(batch.lender())));
                 let histories = batch.clauses.iter().flat_map(|clause| &clause.keep).map(HistoryChange::of).max();
                 return Footprint { keys, histories, bases, receipt, ..Footprint::default() };
             }
@@ -187,7 +187,8 @@ impl WriteCommand {
             Action::Erase(_) => (key.into(), Some(HistoryChange::Any), key),
             Action::Rebase { lender, .. } => (key.into(), keeping, lender),
             Action::StageRow(stage) => (key.into(), None, stage.lender.as_ref().unwrap_or(key)),
-            Action::Put(_) | Action::Edit(..) | Action::Delete | Action::Stage { .. } => (key.into(), keeping, key),
+            Action::Stage { batch, .. } => (key.into(), keeping, batch.lender().unwrap_or(key)),
+            Action::Put(_) | Action::Edit(..) | Action::Delete => (key.into(), keeping, key),
         };
         let bases = match self.put().map(|put| put.form) {
             Some(Form::Delta { base, .. }) => Some(Bases::One(base.blob.version)),

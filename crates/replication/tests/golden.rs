@@ -225,6 +225,7 @@ fn a_write_that_carries_a_batch() {
         BatchPhase::Commit { prepared: vec![span()], generation: Generation(1) },
         BatchPhase::Refuse(oncekv_types::BatchOutcome::GuardFailed),
         BatchPhase::Borrow,
+        BatchPhase::Extend,
     ]);
     insta::assert_snapshot!(golden);
 }

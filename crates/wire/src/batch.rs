@@ -2,7 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    Attributes, BatchId, BatchOutcome, ClusterTime, Condition, Item, Keep, Key, NameHash, RangeId, Term, Value, Version,
+    Attributes, BatchId, BatchOutcome, ClusterTime, Condition, Extension, Item, Keep, Key, NameHash, RangeId, Term, Value, Version,
 };
 
 /// One try at a batch, and where to ask how it ended.
@@ -71,6 +71,10 @@ pub enum Deed {
     /// It gets this item of a key in another range on the same nodes. Its leader first stages that, and then has it taken.
     #[n(6)]
     Borrow(#[n(0)] Key, #[n(1)] Box<Item>),
+    /// Format 7. It gets this key's item, of the version that was `read`, with one more patch in its tail. Its leader first
+    /// stages that, and then has it taken.
+    #[n(7)]
+    Extend(#[n(0)] Key, #[n(1)] Box<Extension>),
 }
 
 impl Clause {
@@ -97,6 +101,10 @@ impl Clause {
 
     pub fn borrowed(&self) -> Option<(&Key, &Item)> {
         if let Deed::Borrow(from, item) = &self.deed { Some((from, item)) } else { None }
+    }
+
+    pub fn extended(&self) -> Option<(&Key, &Extension)> {
+        if let Deed::Extend(from, extension) = &self.deed { Some((from, extension)) } else { None }
     }
 
     /// What the batch is told if the condition fails.

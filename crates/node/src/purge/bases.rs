@@ -45,8 +45,13 @@ pub async fn drop_bases(
         .unless_stalled(cx.read_index(&view, move |view| list(view, span, has_histories, wants_all, limits)))
         .await??;
     drop(view);
-    let drops = bases.iter().map(|(key, base)| Rebase { cx, repair, leader, key }.drop_base(*base));
+    let unstaged = bases.iter().filter(|(key, _)| !key.is_staged());
+    let drops = unstaged.map(|(key, base)| Rebase { cx, repair, leader, key }.drop_base(*base));
     let dropped = join_all(Vec::from_iter(drops)).await.into_iter().collect::<Served<Vec<_>>>()?;
+    // A batch may have staged a value on one of those bases meanwhile.
+    if !bases.is_empty() {
+        reads::locks::outlast(cx, &Span { start: start.clone(), end: next.clone() }).await?;
+    }
     let (keys, is_done) = (dropped.iter().map(|it| it.0).sum(), dropped.iter().all(|it| it.1));
     let step = Step { keys, next: if is_done { next } else { start.clone() } };
     if let Some(range) = unmarked {

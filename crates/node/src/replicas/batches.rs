@@ -26,8 +26,10 @@ impl Applying<'_> {
     /// For any phase but the staging. `as_of` is for the row that replaces a given one.
     pub fn batch(&mut self, command: BatchCommand, as_of: impl Fn(Option<&Record>) -> Option<AsOf>) -> Result<Fate> {
         let BatchCommand { holder, phase, clauses } = command;
-        if phase == BatchPhase::Borrow {
-            return self.borrow(holder, &clauses);
+        match phase {
+            BatchPhase::Borrow => return self.borrow(holder, &clauses),
+            BatchPhase::Extend => return self.stage_tail(holder, &clauses[0], as_of),
+            _ => {}
         }
         let mut intents = Vec::with_capacity(clauses.len());
         for clause in &clauses {
@@ -41,7 +43,7 @@ impl Applying<'_> {
             intents.push((&clause.key, intent));
         }
         match phase {
-            BatchPhase::Stage | BatchPhase::Borrow => unreachable!("staging judges no clause"),
+            BatchPhase::Stage | BatchPhase::Borrow | BatchPhase::Extend => unreachable!("staging judges no clause"),
             BatchPhase::Refuse(outcome) => return Ok(Fate::Written(Outcome::Batch(outcome))),
             BatchPhase::Prepare { .. } => {
                 // A scan may show its versions before they have their stamps, and a copy keeps them where it has seen them.
@@ -93,7 +95,7 @@ impl Applying<'_> {
                 if let Aim::Take(Taking { from, .. }) = &intent.aim
                     && let Some(Intent { keeping: Some(keeping), .. }) = self.unlock(from, batch)?
                 {
-                    self.keep_before_move(from, &keeping)?;
+                    self.keep_before_move(from, None, &keeping)?;
                 }
                 self.carry_out(key, &intent, |_| as_of)?;
             }
@@ -135,7 +137,7 @@ impl Applying<'_> {
                 return Ok(Err(Fate::Conflict));
             }
             Deed::Give(_) => return Ok(Ok(Aim::Give)),
-            Deed::Borrow(..) => unreachable!("its leader has staged the item"),
+            Deed::Borrow(..) | Deed::Extend(..) => unreachable!("its leader has staged the item"),
             Deed::Lend(_) => return Ok(Ok(Aim::Keep)),
             Deed::Take(from) | Deed::Share(from) => from.clone(),
         };
@@ -145,21 +147,29 @@ impl Applying<'_> {
         let Some((mut item, time)) = taken.zip(self.time) else {
             return Ok(Err(Fate::Conflict));
         };
+        // Otherwise a base that the key has dropped would come back, perhaps behind a purge.
+        let has_own_base = from.is_staged() && !clause.is_transfer && item.keeps_earlier();
+        if has_own_base && old.as_ref().is_none_or(|old| old.base_version() != item.base_version()) {
+            return Ok(Err(Fate::Conflict));
+        }
         let erased = Tombstone { past: replica.stamps.erased, ..Tombstone::default() };
-        let before = match old {
+        let before = match &old {
             Some(old) => old.end(old.stamp(), time.unix_ms),
             None => tombstones::get(view, &clause.key)?.unwrap_or(erased),
         };
         item.begin(&before, replica.stamps.last, time.unix_ms);
         item.mark_own_date(clause.keep, time.unix_ms);
         item.set_rules(time.rules);
-        item.set_has_moved_base(clause.marks_base);
+        match has_own_base {
+            true => self.inherit_mark(&mut item, old.as_ref()),
+            false => item.set_has_moved_base(clause.marks_base),
+        }
         let stamps = &mut self.replicas.at(self.range).stamps;
         stamps.marks_all_bases |= clause.marks_base && !stamps.may_have_unmarked_bases();
         let (modified_unix_ms, stamped) = (item.modified_unix_ms, item.stamped.expect("it has just begun"));
         let stamped = Stamped { origin: (clause.marks_base && clause.is_transfer).then_some(version), ..stamped };
         let is_shared = matches!(clause.deed, Deed::Share(_));
-        Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped, is_shared })))
+        Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped, is_shared, has_own_base })))
     }
 
     /// `None` if the key can keep no more versions.
@@ -179,7 +189,7 @@ impl Applying<'_> {
         let Intent { holder, aim, keeping, moves_to } = intent;
         match aim {
             Aim::Keep | Aim::Committed(_) => {}
-            Aim::Give => keeping.iter().try_for_each(|keeping| self.keep_before_move(key, keeping))?,
+            Aim::Give => keeping.iter().try_for_each(|keeping| self.keep_before_move(key, None, keeping))?,
             Aim::Discard | Aim::Delete => {
                 moves_to.iter().try_for_each(|to| self.note_departure(key, to))?;
                 let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(key)?;
@@ -192,7 +202,11 @@ impl Applying<'_> {
             }
             Aim::Take(taking) => {
                 self.unlock(&taking.from, holder.batch)?;
-                keeping.iter().try_for_each(|keeping| self.keep_before_move(key, keeping))?;
+                if let Some(keeping) = keeping {
+                    let store = self.env.store.writable(self.replicas.custody);
+                    let new = if taking.has_own_base { store.replaced_by_entry(&taking.from)? } else { None };
+                    self.keep_before_move(key, new.as_ref().map(|new| &new.item), keeping)?;
+                }
                 let store = self.env.store.writable(self.replicas.custody);
                 // Only damage or a forced recovery takes an item that is locked.
                 let Some(taken) = store.replaced_by_entry(&taking.from)? else { return Ok(()) };
@@ -203,7 +217,7 @@ impl Applying<'_> {
                 let stamps = &mut self.replicas.at(self.range).stamps;
                 stamps.last_move = stamps.last;
                 let item = taking.item(&taken.item, stamps.last, keeping.as_ref());
-                stamps.marks_all_bases &= item.keeps_earlier() == item.has_moved_base();
+                stamps.marks_all_bases &= taking.has_own_base || item.keeps_earlier() == item.has_moved_base();
                 if !taking.is_shared && !taking.from.is_staged() {
                     self.note_rename(&taking.from, &taken, key, taking.version);
                 }

@@ -281,6 +281,12 @@ impl<'a> Sum<'a> {
                 Deed::Delete | Deed::Give(_) => self.delete(key, keeps)?,
                 Deed::Lend(_) => self.cost.row_bytes += item_bytes(key, self.size(key)?),
                 Deed::Take(from) | Deed::Share(from) => self.store(key, self.size(from)?, keeps)?,
+                Deed::Extend(from, extension) => {
+                    let old = self.size(from)?;
+                    self.cost.row_bytes += item_bytes(from, old);
+                    let row_bytes = LONGEST.row_bytes.min(old.row_bytes + extension.patch.len() as u64);
+                    self.store(key, RowSize { row_bytes, ..old }, keeps && !key.is_staged())?;
+                }
                 Deed::Borrow(_, item) => {
                     let size = RowSize::of(item, &self.env.settings.storage);
                     self.cost.borrowed_bytes += size.disk_bytes;

@@ -65,6 +65,9 @@ pub struct Taking {
     /// The other key keeps its item too.
     #[cbor(n(4), default, skip_if = "format::is_default")]
     pub is_shared: bool,
+    /// Format 7. The item is a delta or a tail on the blobs of the key that takes it.
+    #[cbor(n(5), default, skip_if = "format::is_default")]
+    pub has_own_base: bool,
 }
 
 impl Taking {
@@ -250,16 +253,17 @@ mod tests {
     fn intents_and_decisions_keep_their_bytes() {
         let (mut golden, holder) = (Golden::default(), Holder { batch: BatchId(UNIQUE), home: key() });
         let taking =
-            Taking { from: key(), version: UNIQUE, modified_unix_ms: 1, stamped: Stamped::default(), is_shared: false };
+            Taking { from: key(), version: UNIQUE, modified_unix_ms: 1, stamped: Stamped::default(), is_shared: false, has_own_base: false };
         golden.record(minicbor::bytes::ByteVec::from(decision_name(&holder))).record(Intent::new(holder, Aim::Keep));
         golden.variants([
             Aim::Keep,
             Aim::Discard,
             Aim::Delete,
             Aim::Give,
-            Aim::Take(taking),
+            Aim::Take(taking.clone()),
             Aim::Committed(vec![span()]),
         ]);
+        golden.record(Taking { has_own_base: true, ..taking });
         insta::assert_snapshot!(golden);
     }
 }

@@ -57,6 +57,7 @@ pub mod settle;
 pub mod spares;
 pub mod split;
 pub mod staging;
+mod staged_edits;
 pub mod stalls;
 mod standing;
 pub mod steer;

@@ -324,13 +324,15 @@ impl Replica {
     /// Whether it leads, and knows every member to hold the entry of this applied write. Learners and suspended members
     /// don't count: they will copy each value along with its base. Nor does one in a lost zone, since the other zones
     /// would have to store six times as much, just when they have half as much work again.
-    pub fn has_spread(&self, version: Version, peers: &Peers) -> bool {
+    ///
+    /// It was applied by the index `by`. That alone may tell, since batches hide which writes their entries have.
+    pub fn has_spread(&self, version: Version, by: LogIndex, peers: &Peers) -> bool {
         let members =
             self.range().members.iter().filter(|member| !matches!(member.role, Role::Learner { .. } | Role::Suspended));
         let members = members.filter(|member| !peers.is_in_lost_zone(member.node));
         let applied = self.group.applied().index;
         let held = members.map(|member| self.group.matched(member.node)).fold(applied, LogIndex::min);
-        self.group.is_leader() && self.recent.excludes(version, held, applied)
+        self.group.is_leader() && (held >= by || self.recent.excludes(version, held, applied))
     }
 
     /// Whether it leads, and no change of bounds or members that it has proposed is still likely to apply.

@@ -162,7 +162,7 @@ pub(super) fn give_back(
         dated.set_has_moved_base(true);
         let (modified_unix_ms, stamped) = (dated.modified_unix_ms, dated.stamped.expect("it has just begun"));
         let (from, version) = (retained.clone(), env.unique());
-        let taking = Taking { from, version, modified_unix_ms, stamped, is_shared: false };
+        let taking = Taking { from, version, modified_unix_ms, stamped, is_shared: false, has_own_base: false };
         let mut item = taking.item(&taken.item, stamp, None);
         item.attributes.remove(MOVE);
         env.store.writable(replicas.custody).rename((&retained, &taken), &key, None, item, None);

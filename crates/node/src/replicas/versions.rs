@@ -62,9 +62,10 @@ impl Applying<'_> {
     }
 
     /// For a key that is about to take another's item, or to give away its own. Until then it shares its blobs with the kept version.
-    pub fn keep_before_move(&mut self, key: &Key, keeping: &Keeping) -> Result<()> {
+    /// `new` is an item that builds on the key's own.
+    pub fn keep_before_move(&mut self, key: &Key, new: Option<&Item>, keeping: &Keeping) -> Result<()> {
         let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(key)?;
-        if let Some((old, kept)) = old.as_deref().zip(self.extend_history(key, old.as_deref(), None, keeping)?) {
+        if let Some((old, kept)) = old.as_deref().zip(self.extend_history(key, old.as_deref(), new, keeping)?) {
             self.env.store.writable(self.replicas.custody).share(
                 (key, old),
                 &kept.position(key),

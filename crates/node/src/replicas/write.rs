@@ -77,6 +77,9 @@ impl Applying<'_> {
                 (write.keep.is_none() && write.mirror.is_none()).then_some(version),
                 |old| certainty.as_of(Some(old)),
             )?),
+            Action::Stage { put, ref batch } if let Some(lender) = batch.lender() => {
+                self.stage_delta((&write.key, version), put, (&batch.holder, lender), &certainty, place)?
+            }
             Action::Stage { put, batch } => {
                 self.lock(&write.key, Intent::new(batch.holder, Aim::Discard))?;
                 self.change(version, &mut write, (Action::Put(put), body), &certainty, place)?
@@ -169,11 +172,7 @@ impl Applying<'_> {
                 let given = if write.mirror.is_some() { given } else { given.map(GivenDate::of_any_format) };
                 self.date(key, old, &mut item, given)?;
                 self.time.iter().for_each(|time| item.mark_own_date(keep, time.unix_ms));
-                // An edit makes a moved value into a base. A mirror must still see that move. Only format 6 marks all bases.
-                let marks_edit = item.tail.is_some() && self.replicas.at(self.range).stamps.marks_all_bases;
-                let marked =
-                    old.map(|old| &old.item).filter(|old| old.has_moved_base() || (marks_edit && old.may_have_moved()));
-                item.set_has_moved_base(marked.is_some_and(|old| old.base_version() == item.base_version()));
+                self.inherit_mark(&mut item, old.map(|old| &old.item));
                 write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
             }
         }
@@ -183,6 +182,14 @@ impl Applying<'_> {
             None => self.store(key, old, item, certainty.as_of(old), place),
         }
         Ok(Fate::Written(stored))
+    }
+
+    /// For an item that may build on its key's last. An edit makes a moved value into a base, and a mirror must still see that
+    /// move. Only format 6 marks all bases.
+    pub fn inherit_mark(&mut self, item: &mut Item, old: Option<&Item>) {
+        let marks_edit = item.tail.is_some() && self.replicas.at(self.range).stamps.marks_all_bases;
+        let marked = old.filter(|old| old.has_moved_base() || (marks_edit && old.may_have_moved()));
+        item.set_has_moved_base(marked.is_some_and(|old| old.base_version() == item.base_version()));
     }
 
     pub fn refuse(&mut self, place: Place, fate: Fate) -> Fate {

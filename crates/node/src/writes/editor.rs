@@ -24,7 +24,7 @@ use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{Action, EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
 use oncekv_types::{
-    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, Value, Versions,
+    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, RangeId, Value, Versions,
     is_derived,
 };
 use std::sync::Arc;
@@ -121,13 +121,10 @@ impl Editor {
             Err(misfit) => return Ok(Effect::Refuse(misfit)),
         };
         let Patch { edits, claims, .. } = &asked.patch;
-        let limit_bytes = self.tail_limit_bytes(draft.key, item, &asked.patch, size_bytes, has_more);
-        let joins_tail = self.cx.env(|env| env.store.has_all_blobs(record))
-            && put.is_none_or(|put| {
-                item.attributes.iter().filter(|(name, _)| !is_derived(name)).eq(put.attributes.iter())
-            })
-            && item.tail_bytes() + edits.bytes().len() < limit_bytes
-            && (item.tail.is_some() || self.encoder.spreads(asked.write.range, item.blob().version).await);
+        let kept = || item.attributes.iter().filter(|(name, _)| !is_derived(name));
+        let joins_tail = put.is_none_or(|put| kept().eq(put.attributes.iter()))
+            && self.fits_tail(draft.key, item, &asked.patch, size_bytes, has_more)
+            && self.may_extend(asked.write.range, Some(record)).await;
         if !joins_tail || !claims.is_empty() {
             draft.is_closed = true;
             // The blobs, a delta's base, and the value as they give it, as the patches make it, and as it is moved about.
@@ -180,6 +177,17 @@ impl Editor {
             None => Ok(None),
         })?;
         Ok(receipt.is_some() || draft.idempotency_keys.contains(text))
+    }
+
+    /// `size_bytes` is what the patch makes of the item's value.
+    pub fn fits_tail(&self, key: &Key, item: &Item, patch: &Patch, size_bytes: u64, has_more: bool) -> bool {
+        item.tail_bytes() + patch.edits.bytes().len() < self.tail_limit_bytes(key, item, patch, size_bytes, has_more)
+    }
+
+    /// Whether the blobs of a record in a range that is led here are safe to build on.
+    pub async fn may_extend(&self, range: RangeId, record: Option<&Record>) -> bool {
+        let Some(Record { item, .. }) = record.filter(|record| self.encoder.has_all_blobs(record)) else { return false };
+        item.tail.is_some() || self.encoder.spreads(range, item.blob().version).await
     }
 
     /// Each checkpoint writes a changed tail again, and each fold a delta or the whole value. Their sum is least for a

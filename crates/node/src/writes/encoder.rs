@@ -396,7 +396,8 @@ impl Encoder {
     /// Whether all members hold the base. It waits a moment for those that are about to.
     pub async fn spreads(&self, range: RangeId, base: Version) -> bool {
         let deadline = self.cx.now() + SPREAD_PATIENCE;
-        while !self.cx.with(|replicas, env| replicas.get(range).is_some_and(|it| it.has_spread(base, &env.peers))) {
+        let Some(by) = self.cx.with(|replicas, _| Some(replicas.get(range)?.group().applied().index)) else { return false };
+        while !self.cx.with(|replicas, env| replicas.get(range).is_some_and(|it| it.has_spread(base, by, &env.peers))) {
             let all_are_near = self.cx.with(|replicas, env| {
                 let group = replicas.get(range).map(Replica::group);
                 group.is_some_and(|group| group.range().voters().all(|node| group.is_near(node, &env.peers)))

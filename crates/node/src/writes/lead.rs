@@ -64,7 +64,7 @@ pub struct Leader {
     /// The spans in which a prefix delete waits for batches to end. No other may lock keys there meanwhile.
     pub(super) barred: Shared<std::collections::BTreeMap<oncekv_types::Unique, oncekv_types::Span>>,
     pub running: super::batches::Running,
-    editor: Editor,
+    pub(super) editor: Editor,
     pub turns: Turns,
     pub(super) last_staged: super::stage::LastStaged,
     pub installs: super::install::Installs,

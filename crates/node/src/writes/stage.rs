@@ -297,7 +297,7 @@ impl Leader {
             let seen = cx.with(|replicas, env| {
                 let own = replicas.owner(key).filter(|_| env.settings.compression.keeps_earlier(key))?;
                 let are_able = own.range().voters().all(|node| env.peers.is_able(node));
-                Some((is_built_on || own.has_spread(blob, &env.peers), are_able))
+                Some((is_built_on || own.has_spread(blob, own.group().applied().index, &env.peers), are_able))
             });
             match seen {
                 Some((true, _)) => return true,

@@ -5,6 +5,7 @@ mod copies;
 mod faults;
 mod missed;
 mod old_keys;
+mod saves;
 mod stale_halves;
 
 use crate::{fill, members, spoil, tell, version};

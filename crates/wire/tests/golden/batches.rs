@@ -82,6 +82,7 @@ fn batches() {
         Deed::Lend(Some(UNIQUE)),
         Deed::Share(key()),
         Deed::Borrow(key(), crate::requests::item().into()),
+        Deed::Extend(key(), crate::requests::item().extension("1 2 3\nabc".into(), 4, 0).into()),
     ]);
     golden.variants([Ruling::Committed, Ruling::Open, Ruling::Aborted]);
     golden.record(key().staged(1, &oncekv_types::Span::all()).unwrap());

@@ -231,6 +231,7 @@ impl Leader {
         let mut derived = Vec::from_iter(derived.into_iter().zip(found.collect::<Served<Vec<_>>>()?));
         if conflicts == 0 {
             units.extend(self.cx.env(|env| take_borrowed(env, &mut derived))?);
+            units.extend(self.take_short_edits(&mut derived)?);
         }
         let (mut derived, found): (Vec<_>, Vec<_>) = derived.into_iter().unzip();
         let puts = units.iter().flat_map(|(_, value)| value);
@@ -251,6 +252,27 @@ impl Leader {
         }
         self.cx.env(|env| name_destinations(env, batch, id, &mut units));
         Ok((self.cx.env(|env| divide(env, units)), [for_values, for_rows]))
+    }
+
+    /// Takes out the edits that can join their keys' tails, and so need no value read.
+    fn take_short_edits(&self, derived: &mut Vec<(Derived, Option<Item>)>) -> Result<Vec<Unit>, Halt> {
+        let (is_active, most_bytes) = self.cx.env(|env| (env.formats.active() >= Format::SEVENTH, entry_bytes(env) / 2));
+        let is_short = |(Derived { action, read, .. }, item): &mut (Derived, Option<Item>)| match (action, item) {
+            (Action::Edit(patch), Some(item)) if let Ok(size_bytes) = patch.reach.size_after(item) => {
+                is_active
+                    && patch.claims.is_empty()
+                    && patch.edits.bytes().len() <= most_bytes
+                    && self.editor.fits_tail(&read.key, item, patch, size_bytes, false)
+            }
+            _ => false,
+        };
+        let mut units = Vec::new();
+        for (mut edit, item) in derived.extract_if(.., is_short) {
+            let (Action::Edit(patch), Some(old)) = (edit.action, item.clone()) else { unreachable!("it is short") };
+            let extension = old.extension(patch.edits.bytes().clone(), edit.settle_on(item)? as u32, 0);
+            units.push((vec![Clause { deed: Deed::Extend(edit.read.key.clone(), extension.into()), ..edit.read }], None));
+        }
+        Ok(units)
     }
 
     /// A few rows need none, so that they wait for no large batch.
@@ -282,7 +304,9 @@ impl Leader {
                 let voters = env.routes.find(key).into_iter().flat_map(|route| route.range.voters());
                 voters.for_each(|node| *needs.entry(node).or_default() += cost.row_bytes);
             }
-            let only_removes = |it: &Section| it.values.is_empty() && it.clauses.iter().all(|it| !it.is_transfer);
+            let only_removes = |it: &Section| {
+                it.values.is_empty() && it.clauses.iter().all(|it| !it.is_transfer && it.extended().is_none())
+            };
             let fits = needs.iter().all(|(&node, &bytes)| env.may_hold_at(node, bytes))
                 && growth_bytes <= env.store.growth_prospects()[0];
             if fits || sections.iter().all(only_removes) { Ok(()) } else { Err(Error::NoSpace.into()) }

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Action, BatchCommand, BatchPhase, Put, WriteCommand};
 use oncekv_storage::MOST_OWNERS;
-use oncekv_types::{ClusterTime, Error, Key, Limit, NodeId, Outcome, RangeId, Term, Value, Version};
+use oncekv_types::{ClusterTime, Error, Form, Format, Key, Limit, NodeId, Outcome, RangeId, Term, Value, Version};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Prepare, Reply, Section};
 
 /// What all of a section's entries have in common.
@@ -33,11 +33,14 @@ impl Proposer {
 pub(super) struct Claimed<'a> {
     leader: &'a Leader,
     pub keys: Vec<Key>,
+    /// The clients' keys that it gives a new base.
+    replaced: Vec<Key>,
 }
 
 impl Drop for Claimed<'_> {
     fn drop(&mut self) {
         self.leader.staging.with(|staging| self.keys.iter().for_each(|key| _ = staging.remove(key)));
+        self.replaced.iter().for_each(|key| self.leader.encoder.end_replacing(key));
     }
 }
 
@@ -98,10 +101,13 @@ impl Leader {
             return Ok(Some(Fate::Conflict));
         }
         let (mut values, mut entries) = (values.into_iter().peekable(), Vec::new());
-        let mut claimed = Claimed { leader: self, keys: Vec::new() };
+        let mut claimed = Claimed { leader: self, keys: Vec::new(), replaced: Vec::new() };
         if !self.borrow(proposer, &mut clauses, &mut claimed).await? {
             return Ok(Some(Fate::Conflict));
         }
+        let Some(tails) = self.stage_tails(proposer, &mut clauses, &mut claimed).await? else {
+            return Ok(Some(Fate::Conflict));
+        };
         while values.peek().is_some() {
             for fate in self.propose_all(proposer, std::mem::take(&mut entries)).await {
                 self.check_staged(&carrier.key, fate)?;
@@ -112,10 +118,15 @@ impl Leader {
                 room_bytes = room_bytes.saturating_sub(new.value.size_bytes() + OVERHEAD_BYTES);
                 let (key, version) = self.take_staged(proposer, &mut clauses[new.clause])?;
                 claimed.keys.push(key.clone());
-                stages.push(self.stage(proposer, key, version, new));
+                stages.push(self.stage(proposer, (key, version), clauses[new.clause].clone(), new));
             }
-            entries = join_all(stages).await.into_iter().collect::<Served<_>>()?;
+            for staged in join_all(stages).await {
+                let (entry, replaced) = staged?;
+                claimed.replaced.extend(replaced.inspect(|key| self.encoder.begin_replacing(key)));
+                entries.push(entry);
+            }
         }
+        entries.extend(tails);
         let key = carrier.key.clone();
         entries.push((id, WriteCommand { action: Action::Batch(proposer.command(phase, clauses)), ..carrier }, None));
         let mut fates = self.propose_all(proposer, entries).await;
@@ -157,17 +168,52 @@ impl Leader {
         Ok((key, proposer.holder.batch.version(clause.operation.expect("a guard has no value").into())))
     }
 
-    async fn stage(&self, proposer: &Proposer, key: Key, version: Version, new: NewValue) -> Served<Entry> {
-        let fingerprint = new.value.fingerprint();
-        let Encoded { blob, form } = self.encoder.encode_if_suited(proposer.range, &key, version, new.value).await?;
+    /// Also gives the clause's key, unless the value is a delta on its base.
+    async fn stage(
+        &self,
+        proposer: &Proposer,
+        (staged, version): (Key, Version),
+        Clause { key, is_transfer, .. }: Clause,
+        new: NewValue,
+    ) -> Served<(Entry, Option<Key>)> {
+        let may_be_delta = !is_transfer && self.cx.env(|env| env.formats.active() >= Format::SEVENTH);
+        let (fingerprint, encoded_for) = (new.value.fingerprint(), if may_be_delta { &key } else { &staged });
+        let Encoded { blob, form } = self.encoder.encode_if_suited(proposer.range, encoded_for, version, new.value).await?;
+        let (lenders, replaced) = match form {
+            Form::Delta { .. } if may_be_delta => (vec![Clause { deed: Deed::Lend(None), ..Clause::new(key) }], None),
+            _ => (Vec::new(), Some(key)),
+        };
         let put = Put { fingerprint, date: None, attributes: new.attributes, form };
-        let batch = proposer.command(BatchPhase::Stage, Vec::new());
-        Ok((version, WriteCommand::new(key, Action::Stage { put, batch }), Some(blob)))
+        let batch = proposer.command(BatchPhase::Stage, lenders);
+        Ok(((version, WriteCommand::new(staged, Action::Stage { put, batch }), Some(blob)), replaced))
+    }
+
+    /// Has the clauses that extend a tail take a staged key. `None` if any can't, so that the next try stores its value.
+    async fn stage_tails(
+        &self,
+        proposer: &Proposer,
+        clauses: &mut [Clause],
+        claimed: &mut Claimed<'_>,
+    ) -> Served<Option<Vec<Entry>>> {
+        let mut entries = Vec::new();
+        for clause in clauses.iter_mut().filter(|clause| clause.extended().is_some()) {
+            let record = self.cx.env(|env| env.store.look_up_to_replace(&clause.key))?;
+            if !self.editor.may_extend(proposer.range, record.as_deref()).await {
+                return Ok(None);
+            }
+            let (deed, (staged, _)) = (clause.deed.clone(), self.take_staged(proposer, clause)?);
+            claimed.keys.push(staged.clone());
+            let stage = Clause { operation: clause.operation, read: clause.read, deed, ..Clause::new(staged.clone()) };
+            let action = Action::Batch(proposer.command(BatchPhase::Extend, vec![stage]));
+            entries.push((self.cx.env(|env| env.unique()), WriteCommand::new(staged, action), None));
+        }
+        Ok(Some(entries))
     }
 
     pub(super) fn check_staged(&self, key: &Key, fate: Option<Fate>) -> Served<()> {
         match fate {
-            Some(Fate::Written(_)) => Ok(()),
+            // Its base has gone, and so the entry that would take it meets a conflict too.
+            Some(Fate::Written(_) | Fate::Conflict) => Ok(()),
             Some(Fate::Refused(error)) => Err(error.into()),
             _ => Err(self.cx.elsewhere(key)),
         }
