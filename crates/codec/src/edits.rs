@@ -3,7 +3,7 @@
 //! A tail may hold hundreds, so its reader rearranges pieces and copies the bytes once. That changes nothing that is
 //! stored. Before a tail is folded, its patches are also made one by one, by plain copying, and both ways must agree.
 
-use crate::{ExpandedBase, base_of, compress, decode, delta, passes_check, step::Step};
+use crate::{ExpandedBase, base_of, decode, delta, passes_check, step::Step};
 use oncekv_types::{Edit, Form, Item, Value};
 use std::collections::VecDeque;
 
@@ -81,18 +81,21 @@ pub fn rebuild(item: &Item, blobs: &[Value]) -> Option<Value> {
 
 /// The item's value after one more patch. `None` if the blobs don't give that value, or the patch doesn't fit it.
 pub fn patch(item: &Item, blobs: &[Value], patch: &[u8]) -> Option<Value> {
-    fold(item, blobs, patch).map(|(value, _)| value)
+    fold(item, blobs, None, patch).map(|(value, _)| value)
 }
 
-/// The same, for a value that is to be stored.
-pub fn fold(item: &Item, blobs: &[Value], mut patch: &[u8]) -> Option<(Value, ExpandedBase)> {
-    let (base, base_blob, fingerprint) = (base_of(item), blobs.last()?.bytes(), item.formed_fingerprint());
-    let old = match base.expanded_bytes {
-        Some(size_bytes) => compress::expand(base_blob, size_bytes as usize)?.into(),
-        None => base_blob.clone(),
-    };
+/// The same, for a value that is to be stored. The item's base may be at hand.
+pub fn fold(
+    item: &Item,
+    blobs: &[Value],
+    at_hand: Option<ExpandedBase>,
+    mut patch: &[u8],
+) -> Option<(Value, ExpandedBase)> {
+    let (base, fingerprint) = (base_of(item), item.formed_fingerprint());
+    let expanded = at_hand.filter(|it| it.base == base).or_else(|| ExpandedBase::of(base, blobs.last()?))?;
+    let old = &expanded.bytes;
     let formed = match (item.form, blobs) {
-        (Form::Delta { .. }, [own, _]) => delta::apply(&old, own.bytes(), fingerprint.size_bytes as usize)?.into(),
+        (Form::Delta { .. }, [own, _]) => delta::apply(old, own.bytes(), fingerprint.size_bytes as usize)?.into(),
         _ => old.clone(),
     };
     let formed = Value::checked(formed, fingerprint)?;
@@ -104,7 +107,7 @@ pub fn fold(item: &Item, blobs: &[Value], mut patch: &[u8]) -> Option<(Value, Ex
         return None;
     }
     splice(&mut value, &mut patch)?;
-    patch.is_empty().then(|| (Value::new(value.into()), ExpandedBase { base, bytes: old }))
+    patch.is_empty().then(|| (Value::new(value.into()), expanded))
 }
 
 /// `take` takes one patch off the bytes that it is given.

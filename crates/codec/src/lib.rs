@@ -126,7 +126,7 @@ pub fn differ(value: &Value, ancestry: Ancestry, base_blob: &[u8]) -> Difference
     with_base(ancestry.base, base_blob, |old| differ_from(value, ancestry, old)).unwrap_or(Difference::Unrelated)
 }
 
-/// A base as a [`fold`] has expanded it. The delta that follows then need not do that again.
+/// A base as it was put. Expanding it is a third of what a delta costs, so it is worth keeping for the next.
 #[derive(Clone)]
 pub struct ExpandedBase {
     base: Base,
@@ -134,6 +134,19 @@ pub struct ExpandedBase {
 }
 
 impl ExpandedBase {
+    /// `None` if the blob doesn't give it.
+    pub fn of(base: Base, blob: &Value) -> Option<Self> {
+        let bytes = match base.expanded_bytes {
+            Some(size_bytes) => compress::expand(blob.bytes(), size_bytes as usize)?.into(),
+            None => blob.bytes().clone(),
+        };
+        Some(Self { base, bytes })
+    }
+
+    pub fn base(&self) -> Base {
+        self.base
+    }
+
     /// As [`differ`]. `None` if the ancestry has another base.
     pub fn differ(&self, value: &Value, ancestry: Ancestry) -> Option<Difference> {
         (ancestry.base == self.base).then(|| differ_from(value, ancestry, &self.bytes))

@@ -2,7 +2,8 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    Attributes, BatchId, BatchOutcome, ClusterTime, Condition, Extension, Item, Keep, Key, NameHash, RangeId, Term, Value, Version,
+    Attributes, BatchId, BatchOutcome, ClusterTime, Condition, Extension, Item, Keep, Key, NameHash, RangeId, Term,
+    Value, Version,
 };
 
 /// One try at a batch, and where to ask how it ended.

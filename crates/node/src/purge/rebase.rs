@@ -116,7 +116,9 @@ impl Rebase<'_> {
         let located = record.locate_version(key, base.version).expect("an item has its base");
         let base_blob = self.repair.read_or_fetch(vec![located]).await?.remove(0).ok_or_else(|| cx.elsewhere(key))?;
         let deadline = cx.now() + SPREADS_WITHIN;
-        while !cx.with(|replicas, env| replicas.owner(key).is_some_and(|it| it.has_spread(base.version, it.group().applied().index, &env.peers))) {
+        while !cx.with(|replicas, env| {
+            replicas.owner(key).is_some_and(|it| it.has_spread(base.version, it.group().applied().index, &env.peers))
+        }) {
             if cx.now() >= deadline {
                 return Err(cx.elsewhere(key));
             }

@@ -252,8 +252,14 @@ mod tests {
     #[test]
     fn intents_and_decisions_keep_their_bytes() {
         let (mut golden, holder) = (Golden::default(), Holder { batch: BatchId(UNIQUE), home: key() });
-        let taking =
-            Taking { from: key(), version: UNIQUE, modified_unix_ms: 1, stamped: Stamped::default(), is_shared: false, has_own_base: false };
+        let taking = Taking {
+            from: key(),
+            version: UNIQUE,
+            modified_unix_ms: 1,
+            stamped: Stamped::default(),
+            is_shared: false,
+            has_own_base: false,
+        };
         golden.record(minicbor::bytes::ByteVec::from(decision_name(&holder))).record(Intent::new(holder, Aim::Keep));
         golden.variants([
             Aim::Keep,

@@ -2,7 +2,8 @@
 
 use foldhash::HashMap;
 use lru::LruCache;
-use oncekv_types::{Key, Moment, RangeId, Value, Version};
+use oncekv_codec::ExpandedBase;
+use oncekv_types::{Base, Blob, Key, Moment, RangeId, Value, Version};
 use std::{
     collections::{BTreeMap, hash_map::Entry},
     time::Duration,
@@ -11,16 +12,21 @@ use std::{
 /// What one cached base takes in memory, beyond its bytes.
 const OVERHEAD_BYTES: u64 = 160;
 
-/// Bases in their stored form.
+/// An expanded base counts as this many doublings larger. So those take about an eighth of a cache that is too small.
+const EXPANDED_DOUBLINGS: u32 = 3;
+
+/// Bases in their stored form, and where memory allows, expanded too.
 ///
 /// A miss costs a read of the disk, whatever the size, and so small bases are worth more. The next to go is the one
 /// with the most size times time unused. That is the oldest of some class of sizes. A follower can leave the
 /// work to its leader, so its bases all go before any leader's.
 pub struct BaseCache {
-    classes: BTreeMap<Class, LruCache<Version, Cached>>,
-    class_of: HashMap<Version, Class>,
+    classes: BTreeMap<Class, LruCache<Name, Cached>>,
+    class_of: HashMap<Name, Class>,
     /// Counts uses, and so stands for time.
     uses: u64,
+    /// That of the last to be pushed out.
+    last_idleness: Option<Idleness>,
     held_bytes: u64,
     capacity_bytes: u64,
 }
@@ -34,56 +40,118 @@ pub enum Part {
 
 /// With the logarithm of the size.
 type Class = (Part, u32);
+type Idleness = (Part, u128);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Name {
+    Stored(Version),
+    Expanded(Version),
+}
+
+#[derive(Clone)]
+enum Content {
+    Stored(Value),
+    Expanded(ExpandedBase),
+}
 
 struct Cached {
-    blob: Value,
+    content: Content,
+    bytes: u64,
     last_use: u64,
+}
+
+/// What the cache has of a base.
+pub struct Found {
+    pub blob: Value,
+    pub expanded: Option<ExpandedBase>,
+    /// It is not expanded, and is used often enough to stay so.
+    pub is_worth_expanding: bool,
 }
 
 impl BaseCache {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self { classes: BTreeMap::new(), class_of: HashMap::default(), uses: 0, held_bytes: 0, capacity_bytes }
+        let (classes, class_of) = Default::default();
+        Self { classes, class_of, uses: 0, last_idleness: None, held_bytes: 0, capacity_bytes }
     }
 
     pub fn get(&mut self, version: Version) -> Option<Value> {
-        let cached = self.classes.get_mut(self.class_of.get(&version)?)?.get_mut(&version)?;
+        if let (Content::Stored(blob), _) = self.touch(Name::Stored(version))? { Some(blob) } else { None }
+    }
+
+    pub fn get_expanded(&mut self, version: Version) -> Option<ExpandedBase> {
+        if let (Content::Expanded(expanded), _) = self.touch(Name::Expanded(version))? { Some(expanded) } else { None }
+    }
+
+    pub fn find(&mut self, part: Part, base: Base) -> Option<Found> {
+        let (Content::Stored(blob), unused) = self.touch(Name::Stored(base.blob.version))? else { return None };
+        let expanded = base.expanded_bytes.and_then(|_| self.get_expanded(base.blob.version));
+        let would_stay = |bytes: u32| {
+            let class = (part, (u64::from(bytes) + OVERHEAD_BYTES).ilog2() + EXPANDED_DOUBLINGS);
+            u64::from(bytes) <= self.capacity_bytes >> EXPANDED_DOUBLINGS
+                && self.last_idleness.is_none_or(|last| idleness(class, unused) < last)
+        };
+        let is_worth_expanding = expanded.is_none() && base.expanded_bytes.is_some_and(would_stay);
+        Some(Found { blob, expanded, is_worth_expanding })
+    }
+
+    /// Also gives how long it was unused.
+    fn touch(&mut self, name: Name) -> Option<(Content, u64)> {
+        let cached = self.classes.get_mut(self.class_of.get(&name)?)?.get_mut(&name)?;
         self.uses += 1;
-        cached.last_use = self.uses;
-        Some(cached.blob.clone())
+        Some((cached.content.clone(), self.uses - std::mem::replace(&mut cached.last_use, self.uses)))
     }
 
     pub fn insert(&mut self, part: Part, version: Version, blob: Value) {
-        self.remove(version);
-        self.held_bytes += weight(&blob);
+        let bytes = blob.size_bytes() + OVERHEAD_BYTES;
+        self.add((part, bytes.ilog2()), Name::Stored(version), Content::Stored(blob), bytes);
+    }
+
+    /// Unless the base has been removed meanwhile.
+    pub fn insert_expanded(&mut self, part: Part, expanded: ExpandedBase) {
+        let Base { blob: Blob { version, .. }, expanded_bytes: Some(bytes) } = expanded.base() else { return };
+        if self.class_of.contains_key(&Name::Stored(version)) {
+            let bytes = u64::from(bytes) + OVERHEAD_BYTES;
+            let class = (part, bytes.ilog2() + EXPANDED_DOUBLINGS);
+            self.add(class, Name::Expanded(version), Content::Expanded(expanded), bytes);
+        }
+    }
+
+    fn add(&mut self, class: Class, name: Name, content: Content, bytes: u64) {
+        self.drop_one(name);
+        self.held_bytes += bytes;
         self.uses += 1;
-        let class = (part, weight(&blob).ilog2());
-        self.class_of.insert(version, class);
-        self.classes
-            .entry(class)
-            .or_insert_with(LruCache::unbounded)
-            .put(version, Cached { blob, last_use: self.uses });
+        self.class_of.insert(name, class);
+        let cached = Cached { content, bytes, last_use: self.uses };
+        self.classes.entry(class).or_insert_with(LruCache::unbounded).put(name, cached);
         self.resize(self.capacity_bytes);
     }
 
     pub fn resize(&mut self, capacity_bytes: u64) {
         self.capacity_bytes = capacity_bytes;
         while self.held_bytes > capacity_bytes {
-            let oldest = self.classes.iter().filter_map(|(&class, blobs)| Some((class, blobs.peek_lru()?)));
-            let idlest = oldest
-                .max_by_key(|&((part, log), (_, cached))| (part, u128::from(self.uses + 1 - cached.last_use) << log));
-            let (_, (&version, _)) = idlest.expect("an empty cache has room");
-            self.remove(version);
+            let oldest = self.classes.iter().filter_map(|(&class, cached)| {
+                let (&name, cached) = cached.peek_lru()?;
+                Some((idleness(class, self.uses + 1 - cached.last_use), name))
+            });
+            let (idleness, name) = oldest.max_by_key(|&(idleness, _)| idleness).expect("an empty cache has room");
+            self.last_idleness = Some(idleness);
+            self.drop_one(name);
         }
     }
 
     pub fn remove(&mut self, version: Version) {
-        let removed = self.class_of.remove(&version).and_then(|class| self.classes.get_mut(&class)?.pop(&version));
-        self.held_bytes -= removed.map_or(0, |cached| weight(&cached.blob));
+        self.drop_one(Name::Stored(version));
+        self.drop_one(Name::Expanded(version));
+    }
+
+    fn drop_one(&mut self, name: Name) {
+        let removed = self.class_of.remove(&name).and_then(|class| self.classes.get_mut(&class)?.pop(&name));
+        self.held_bytes -= removed.map_or(0, |cached| cached.bytes);
     }
 }
 
-fn weight(blob: &Value) -> u64 {
-    blob.size_bytes() + OVERHEAD_BYTES
+fn idleness((part, log): Class, unused: u64) -> Idleness {
+    (part, u128::from(unused) << log)
 }
 
 /// The reads of bases that are under way. It decides whether one more is better than storing a value whole.
@@ -235,6 +303,34 @@ mod tests {
             }
         }
         assert!(hits >= 800, "{hits}");
+    }
+
+    /// Of 2,000 saves to so many drafts: how many found their base, and how many found it expanded.
+    fn hits_among(drafts: u64) -> (u32, u32) {
+        let blob = oncekv_codec::compress(&Value::new(
+            Vec::from_iter((0..4000u32).map(|it| (it * it / 7 % 1000 / 9) as u8)).into(),
+        ))
+        .blob;
+        let (mut cache, mut hits) = (BaseCache::new(100 * (blob.size_bytes() + 4000)), (0, 0));
+        for serial in (0..2000).map(|turn| turn % drafts) {
+            let version = Version { serial, ..Version::default() };
+            let base = Base { blob: Blob { version, fingerprint: blob.fingerprint() }, expanded_bytes: Some(4000) };
+            let Some(found) = cache.find(Part::Leader, base) else {
+                cache.insert(Part::Leader, version, blob.clone());
+                continue;
+            };
+            hits = (hits.0 + 1, hits.1 + u32::from(found.expanded.is_some()));
+            if found.is_worth_expanding {
+                cache.insert_expanded(Part::Leader, ExpandedBase::of(base, &blob).unwrap());
+            }
+        }
+        hits
+    }
+
+    #[test]
+    fn bases_stay_expanded_only_in_room_that_stored_ones_don_t_need() {
+        assert_eq!(hits_among(50), (1950, 1900));
+        assert_eq!(hits_among(120).0, 1880);
     }
 
     #[test]

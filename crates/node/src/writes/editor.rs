@@ -24,8 +24,8 @@ use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{Action, EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
 use oncekv_types::{
-    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, RangeId, Value, Versions,
-    is_derived,
+    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, RangeId, Value,
+    Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -186,7 +186,9 @@ impl Editor {
 
     /// Whether the blobs of a record in a range that is led here are safe to build on.
     pub async fn may_extend(&self, range: RangeId, record: Option<&Record>) -> bool {
-        let Some(Record { item, .. }) = record.filter(|record| self.encoder.has_all_blobs(record)) else { return false };
+        let Some(Record { item, .. }) = record.filter(|record| self.encoder.has_all_blobs(record)) else {
+            return false;
+        };
         item.tail.is_some() || self.encoder.spreads(range, item.blob().version).await
     }
 
@@ -218,10 +220,11 @@ impl Editor {
     async fn new_value(&self, key: &Key, item: &Item, patch: &Patch) -> Served<Option<(Value, ExpandedBase)>> {
         let is_put = patch.put.is_some();
         let blobs = self.blobs(key, item, is_put).await?;
+        let at_hand = self.encoder.cached_expanded(item.base_version());
         let (item, Patch { edits, claims, .. }) = (item.clone(), patch.clone());
         let bytes = item.size_bytes() + item.stored_bytes() + edits.size_bytes();
         let work = move || {
-            let (value, base) = oncekv_codec::fold(&item, &blobs, edits.bytes())?;
+            let (value, base) = oncekv_codec::fold(&item, &blobs, at_hand, edits.bytes())?;
             Some(has_digests(&value, claims).then_some((value, base)))
         };
         Ok(self.cx.compute_on(Some(bytes), work).await.ok_or(if is_put {

@@ -8,7 +8,7 @@
 //! on a base is made only once all members hold the base. One damaged copy and one node away then still leave a copy.
 //! See `journal/damaged-bases.md`.
 
-use super::bases::{BaseCache, BaseReads, Odds, Part, Replacing};
+use super::bases::{BaseCache, BaseReads, Found, Odds, Part, Replacing};
 use crate::{
     cx::Cx,
     replicas::Replica,
@@ -67,7 +67,7 @@ struct Prospect {
 }
 
 struct BaseBlob {
-    blob: Value,
+    found: Found,
     was_cached: bool,
 }
 
@@ -100,6 +100,10 @@ impl Encoder {
     /// A blob that an earlier fold or delta has left in memory.
     pub fn cached(&self, version: Version) -> Option<Value> {
         self.state.with(|state| state.bases.get(version))
+    }
+
+    pub fn cached_expanded(&self, base: Version) -> Option<ExpandedBase> {
+        self.state.with(|state| state.bases.get_expanded(base))
     }
 
     /// `blob` must share no larger buffer.
@@ -257,28 +261,32 @@ impl Encoder {
     }
 
     /// A delta, or else the value whole.
-    async fn differ(&self, put: &Subject<'_>, prospect: Prospect, BaseBlob { blob, was_cached }: BaseBlob) -> Encoded {
-        let (value, looks_compressible) = (put.value.clone(), put.looks_compressible);
+    async fn differ(&self, put: &Subject<'_>, prospect: Prospect, BaseBlob { found, was_cached }: BaseBlob) -> Encoded {
+        let (value, looks_compressible, ancestry) = (put.value.clone(), put.looks_compressible, prospect.ancestry);
+        let Found { blob, expanded, is_worth_expanding } = found;
         let bytes = value.size_bytes() + blob.size_bytes();
-        let (expanded, ancestry) = (put.expanded.clone(), prospect.ancestry);
-        let differ = move |value: &Value, blob: &Value| {
-            let found = expanded.and_then(|base| base.differ(value, ancestry));
-            found.unwrap_or_else(|| oncekv_codec::differ(value, ancestry, blob.bytes()))
+        let at_hand = expanded.or_else(|| put.expanded.clone()).filter(|it| it.base() == ancestry.base);
+        let attempt = move || {
+            let expanded = at_hand.or_else(|| is_worth_expanding.then(|| ExpandedBase::of(ancestry.base, &blob))?);
+            let difference = expanded.as_ref().and_then(|base| base.differ(&value, ancestry));
+            match difference.unwrap_or_else(|| oncekv_codec::differ(&value, ancestry, blob.bytes())) {
+                // A blob from the disk may share a larger buffer, which the cache would keep without counting it.
+                Difference::Small(delta) => {
+                    (delta, true, (!was_cached).then(|| blob.copied()), expanded.filter(|_| is_worth_expanding))
+                }
+                other if looks_compressible => {
+                    (oncekv_codec::compress(&value), matches!(other, Difference::Drifted), None, None)
+                }
+                _ => (Encoded { blob: value, form: Form::Plain }, false, None, None),
+            }
         };
-        let attempt = move || match differ(&value, &blob) {
-            // A blob from the disk may share a larger buffer, which the cache would keep without counting it.
-            Difference::Small(delta) => (delta, true, (!was_cached).then(|| blob.copied())),
-            other if looks_compressible => (oncekv_codec::compress(&value), matches!(other, Difference::Drifted), None),
-            _ => (Encoded { blob: value, form: Form::Plain }, false, None),
-        };
-        let (encoded, resembled, base_to_cache) = self.cx.compute_on(Some(bytes), attempt).await;
+        let (encoded, resembled, blob, expanded) = self.cx.compute_on(Some(bytes), attempt).await;
         self.state.with(|State { bases, odds, .. }| {
             if prospect.is_guess {
                 odds.note(put.range, resembled);
             }
-            if let Some(blob) = base_to_cache {
-                bases.insert(put.part, prospect.ancestry.base.blob.version, blob);
-            }
+            blob.into_iter().for_each(|blob| bases.insert(put.part, ancestry.base.blob.version, blob));
+            expanded.into_iter().for_each(|expanded| bases.insert_expanded(put.part, expanded));
         });
         encoded
     }
@@ -351,9 +359,8 @@ impl Encoder {
         {
             return Ok(None);
         }
-        let cached = self.state.with(|state| state.bases.get(base));
-        if let Some(blob) = cached {
-            return Ok(Some(BaseBlob { blob, was_cached: true }));
+        if let Some(found) = self.state.with(|state| state.bases.find(put.part, prospect.ancestry.base)) {
+            return Ok(Some(BaseBlob { found, was_cached: true }));
         }
         let located = self.record_at_hand(put.key)?.and_then(|record| record.locate_version(put.key, base));
         let Some(located) = located else { return Ok(None) };
@@ -369,7 +376,8 @@ impl Encoder {
         let reading = self.cx.env(|env| env.store.read(vec![located]));
         let values = self.patiently(read.patience, self.cx.values(reading)).await;
         self.state.with(|state| state.base_reads.end(read));
-        Ok(values.and_then(|mut values| values.pop()?).map(|blob| BaseBlob { blob, was_cached: false }))
+        let found = |blob| Found { blob, expanded: None, is_worth_expanding: false };
+        Ok(values.and_then(|mut values| values.pop()?).map(|blob| BaseBlob { found: found(blob), was_cached: false }))
     }
 
     /// For a put that can do without these blobs. `None` if any is damaged, or the disk is slow to give them.
@@ -396,7 +404,9 @@ impl Encoder {
     /// Whether all members hold the base. It waits a moment for those that are about to.
     pub async fn spreads(&self, range: RangeId, base: Version) -> bool {
         let deadline = self.cx.now() + SPREAD_PATIENCE;
-        let Some(by) = self.cx.with(|replicas, _| Some(replicas.get(range)?.group().applied().index)) else { return false };
+        let Some(by) = self.cx.with(|replicas, _| Some(replicas.get(range)?.group().applied().index)) else {
+            return false;
+        };
         while !self.cx.with(|replicas, env| replicas.get(range).is_some_and(|it| it.has_spread(base, by, &env.peers))) {
             let all_are_near = self.cx.with(|replicas, env| {
                 let group = replicas.get(range).map(Replica::group);

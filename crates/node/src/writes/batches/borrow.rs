@@ -35,7 +35,14 @@ impl Leader {
             let (key, version) = self.take_staged(proposer, clause)?;
             claimed.keys.push(key.clone());
             staged.push((key.clone(), version));
-            let taking = Taking { from, version, modified_unix_ms: 0, stamped: Stamped::default(), is_shared: true, has_own_base: false };
+            let taking = Taking {
+                from,
+                version,
+                modified_unix_ms: 0,
+                stamped: Stamped::default(),
+                is_shared: true,
+                has_own_base: false,
+            };
             let item = taking.item(&item, Stamp(0), None).into();
             stages.push(Clause { deed: Deed::Borrow(taking.from, item), ..Clause::new(key) });
         }

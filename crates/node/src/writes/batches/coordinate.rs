@@ -136,7 +136,8 @@ impl Leader {
             Err(Halt::Conflict) => return Ok(Some(Fate::Conflict)),
             Err(Halt::Failed(fail)) => return Err(fail),
         };
-        let stages = !section.values.is_empty() || section.clauses.iter().any(|it| it.borrowed().is_some() || it.extended().is_some());
+        let stages = !section.values.is_empty()
+            || section.clauses.iter().any(|it| it.borrowed().is_some() || it.extended().is_some());
         this.touched.extend(stages.then(|| span_of(&section)));
         let phase = BatchPhase::Commit {
             prepared: outline(&prepared, self.cx.env(|env| entry_bytes(env)) / 4),

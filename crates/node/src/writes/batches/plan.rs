@@ -256,7 +256,8 @@ impl Leader {
 
     /// Takes out the edits that can join their keys' tails, and so need no value read.
     fn take_short_edits(&self, derived: &mut Vec<(Derived, Option<Item>)>) -> Result<Vec<Unit>, Halt> {
-        let (is_active, most_bytes) = self.cx.env(|env| (env.formats.active() >= Format::SEVENTH, entry_bytes(env) / 2));
+        let (is_active, most_bytes) =
+            self.cx.env(|env| (env.formats.active() >= Format::SEVENTH, entry_bytes(env) / 2));
         let is_short = |(Derived { action, read, .. }, item): &mut (Derived, Option<Item>)| match (action, item) {
             (Action::Edit(patch), Some(item)) if let Ok(size_bytes) = patch.reach.size_after(item) => {
                 is_active
@@ -270,7 +271,10 @@ impl Leader {
         for (mut edit, item) in derived.extract_if(.., is_short) {
             let (Action::Edit(patch), Some(old)) = (edit.action, item.clone()) else { unreachable!("it is short") };
             let extension = old.extension(patch.edits.bytes().clone(), edit.settle_on(item)? as u32, 0);
-            units.push((vec![Clause { deed: Deed::Extend(edit.read.key.clone(), extension.into()), ..edit.read }], None));
+            units.push((
+                vec![Clause { deed: Deed::Extend(edit.read.key.clone(), extension.into()), ..edit.read }],
+                None,
+            ));
         }
         Ok(units)
     }

@@ -178,7 +178,8 @@ impl Leader {
     ) -> Served<(Entry, Option<Key>)> {
         let may_be_delta = !is_transfer && self.cx.env(|env| env.formats.active() >= Format::SEVENTH);
         let (fingerprint, encoded_for) = (new.value.fingerprint(), if may_be_delta { &key } else { &staged });
-        let Encoded { blob, form } = self.encoder.encode_if_suited(proposer.range, encoded_for, version, new.value).await?;
+        let Encoded { blob, form } =
+            self.encoder.encode_if_suited(proposer.range, encoded_for, version, new.value).await?;
         let (lenders, replaced) = match form {
             Form::Delta { .. } if may_be_delta => (vec![Clause { deed: Deed::Lend(None), ..Clause::new(key) }], None),
             _ => (Vec::new(), Some(key)),
