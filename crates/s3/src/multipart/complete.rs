@@ -10,7 +10,11 @@ use crate::{
     once::{Target, Try, Written, applied, is_passing, mismatch},
 };
 use base64::prelude::*;
-use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{join, join3, ready},
+    stream,
+};
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
 use oncekv_large::{CommitError, Content, Digest, MAX_LARGE_BYTES, Manifest, Run, Staged, size_bytes};
@@ -53,7 +57,7 @@ impl Call<'_> {
                 Err(refusal) => return call.settle(refusal).await.and(Err(mismatch())),
             },
         };
-        if !matches!(tokio::time::timeout(TIME_TO_TIDY, self.store.drop_upload(&upload)).await, Ok(Ok(()))) {
+        if !matches!(tokio::time::timeout(TIME_TO_TIDY, self.store.end_upload(&upload)).await, Ok(Ok(()))) {
             tracing::warn!("a completed upload is left for the sweep");
         }
         let output = CompleteMultipartUploadOutput {
@@ -143,8 +147,8 @@ impl Call<'_> {
         named: Vec<CompletedPart>,
     ) -> S3Result<(Attributes, Written)> {
         let conditions = Conditions::for_write(&self.headers)?;
-        let record = self.record(upload).await?;
-        let parts = self.find_parts(upload, named).await?;
+        let (record, parts) = join(self.record(upload), self.find_parts(upload, named)).await;
+        let (record, parts) = (record?, parts?);
         let sizes: Vec<u64> = parts.iter().map(|(_, part)| part_bytes(part)).collect();
         let size_bytes: u64 = sizes.iter().sum();
         if size_bytes > MAX_LARGE_BYTES {
@@ -166,9 +170,11 @@ impl Call<'_> {
         attributes.extend(checksum.map(|(algorithm, sum)| (algorithm.header().into(), sum)));
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
         self.check_claims(input, size_bytes, &attributes)?;
-        let staged = self.stage(upload, record, &parts).await?;
-        call.unless_refused().await?;
-        let target = &self.count_completion(upload, name, &attributes[ETAG]).await?;
+        let stage = self.stage(upload, record.clone(), &parts);
+        let (staged, unrefused, timed) =
+            join3(stage, call.unless_refused(), self.time_completion(upload, &record)).await;
+        let staged = staged.and_then(|staged| unrefused.and(timed).map(|()| staged))?;
+        let target = &self.count_completion(upload, record, name, &attributes[ETAG]).await?;
         let write = |value, attributes, guard| {
             let change = Change::Put { value, attributes, modified_unix_ms: None, guard };
             self.write_completion(target, change, &conditions)

@@ -25,18 +25,29 @@ fn counted(record: &Item) -> Option<(&str, &str)> {
 }
 
 impl Call<'_> {
+    /// Its receipt is in the same range as a completion's, and expires no later.
+    fn timer(&self, upload: &Upload) -> Target {
+        self.target(upload.object(), Some(format!("completing\n{}", upload.id())))
+    }
+
+    /// Comes before a completion is counted on this record.
+    pub(super) async fn time_completion(&self, upload: &Upload, record: &Item) -> S3Result {
+        if count(record) == Some(0) { self.timer(upload).leave_receipt().await } else { Ok(()) }
+    }
+
     /// Comes before a completion prepares the bundle. `own` is its name, and `etag` that of its object. Returns how to write.
-    pub(super) async fn count_completion(&self, upload: &Upload, own: &str, etag: &str) -> S3Result<Target> {
-        let timer = self.target(upload.object(), Some(format!("completing\n{}", upload.id())));
+    pub(super) async fn count_completion(
+        &self,
+        upload: &Upload,
+        mut record: Item,
+        own: &str,
+        etag: &str,
+    ) -> S3Result<Target> {
+        let timer = self.timer(upload);
         loop {
-            let mut record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
-            let is_first = count(&record) == Some(0);
             let (name, counted_etag) = counted(&record).unwrap_or((own, etag));
             let target = self.conditional_target(upload.object(), Some(name.into()), false);
-            if is_first {
-                // Its receipt is in the same range as a completion's, and expires no later.
-                timer.leave_receipt().await?;
-            } else {
+            if count(&record) != Some(0) {
                 let is_applied = target.large.first_write().await.map_err(failed)?.is_some();
                 let is_timed = timer.large.first_write().await.map_err(failed)?.is_some();
                 if is_applied || !is_timed {
@@ -52,6 +63,8 @@ impl Call<'_> {
             if self.store.annotate(upload.record(), record, COMPLETING, count).await? {
                 return Ok(target);
             }
+            record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
+            self.time_completion(upload, &record).await?;
         }
     }
 

@@ -191,7 +191,7 @@ impl Call<'_> {
         loop {
             let record = self.record(upload).await?;
             if !self.bar_completions(upload, &record).await? {
-                self.store.drop_upload(upload).await?;
+                self.store.end_upload(upload).await?;
                 return Err(no_such_upload());
             }
             // A completion that begins meanwhile changes the record.

@@ -72,10 +72,11 @@ impl Store {
         }
     }
 
-    /// Fails only if the upload may still be under way.
-    pub(super) async fn drop_upload(&self, upload: &Upload) -> S3Result {
+    /// Fails only if the upload may still be under way. No request finds its parts once its record is gone, so nobody waits for those.
+    pub(super) async fn end_upload(&self, upload: &Upload) -> S3Result {
         self.change(upload.record(), Change::Delete).await?;
-        self.try_to_drop_parts(upload).await;
+        let (store, upload) = (self.clone(), upload.clone());
+        tokio::spawn(async move { store.try_to_drop_parts(&upload).await });
         Ok(())
     }
 
