@@ -1,6 +1,7 @@
 //! Keeps scans open, so that all the pages of each are read from one cut.
 
 mod list;
+mod page;
 
 use super::{
     cut::{Cut, Stretch, tell},
@@ -20,14 +21,12 @@ use futures_util::future::try_join_all;
 use lru::LruCache;
 use oncekv_service::Request;
 use oncekv_types::{
-    Cursor, CutView, Error, Folders, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan,
-    ScanEntry, Span, Unique,
+    Cursor, CutView, Error, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan, ScanEntry,
+    Span, Unique,
 };
-use oncekv_wire::{Op, Refusal, Reply};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use oncekv_wire::{Op, Refusal};
+use std::{collections::BTreeSet, sync::Arc};
 
-/// A page that has met only empty stretches is sent after this many.
-const STRETCHES_PER_PAGE: usize = 64;
 /// The parts and stretches of all open scans, and their points by the memory that they take.
 const MAX_WEIGHT: usize = 1 << 19;
 /// About what a part or a stretch takes.
@@ -308,53 +307,6 @@ impl Scans {
     async fn reach_majority(&self, key: Key) -> Served<()> {
         let get = Op::Client(Request::Get { key: key.clone(), value: false });
         self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN, get).await.map(drop)
-    }
-
-    async fn page(&self, cursor: Cursor, size: PageSize, is_first: bool) -> Served<Page> {
-        let (mut entries, patience) = (Vec::new(), if is_first { Duration::ZERO } else { FIND_WITHIN });
-        let Scan { span: whole, folders, versions, keys } = self.use_scan(cursor.scan, |open| open.scan.clone())?;
-        let mut from = cursor.next.clone().max(whole.start);
-        let mut listed_bytes = 0;
-        for visited in 0.. {
-            let located = self.use_scan(cursor.scan, |open| open.cut.locate(&from))?;
-            let Some((node, part, end)) = located.filter(|_| from < whole.end) else {
-                return self.last_page(cursor.scan, entries);
-            };
-            let room = size.entries.min(PageSize::MAX_ENTRIES).saturating_sub(entries.len() as u32);
-            let is_full = room == 0 || listed_bytes >= size.listed_bytes() || (size.values && !entries.is_empty());
-            if visited == STRETCHES_PER_PAGE || (visited > 0 && is_full) {
-                break;
-            }
-            let (span, size) =
-                (Span { start: from, end: (&end).min(&whole.end).clone() }, PageSize { entries: room, ..size });
-            let since = self.use_scan(cursor.scan, |open| Some(open.points.since.as_ref()?.within(&span)))?;
-            let op = Op::ReadPart {
-                part,
-                span,
-                folders: folders.clone(),
-                size,
-                is_first,
-                since,
-                versions: versions.then_some(true),
-                keys: keys.clone(),
-            };
-            let Reply::PartPage { entries: more, next } = self.router.call_keeper(node, op, patience).await? else {
-                return Err(Error::ScanGone.into());
-            };
-            // A folder may go on in the next stretches.
-            let after_folder = match more.last() {
-                Some(ScanEntry::Folder(folder)) => Folders::end_of(folder, versions),
-                _ => Key::default(),
-            };
-            listed_bytes += memory_bytes(&more);
-            entries.extend(more);
-            if let Some(next) = next {
-                from = next;
-                break;
-            }
-            from = end.max(after_folder);
-        }
-        Ok(Page { entries, cursor: Some(Cursor { next: from, ..cursor }), point: None })
     }
 
     fn last_page(&self, id: Unique, entries: Vec<ScanEntry>) -> Served<Page> {

@@ -1,8 +1,8 @@
-//! Makes a cut of several ranges, with three messages to each node that leads any of them.
+//! Makes a cut of several ranges, with two or three messages to each node that leads any of them.
 //!
 //! | Message | The node |
 //! |---|---|
-//! | `Leads` | Says what it leads. So no range is held while a leader is missing |
+//! | `Leads` | Says what it leads. So no range is held while a leader is missing. A first try leaves it out, if the routes name leaders that it has timed before |
 //! | `OpenPart` | Takes one snapshot for all that it leads, and holds those ranges' commits |
 //! | `ConfirmPart` | Ends the hold, and proves that none of them has committed anything since the snapshot |
 //!
@@ -12,6 +12,7 @@
 use super::cut::{Cover, Cut, Stretch, tell};
 use crate::{
     cx::Cx,
+    env::Env,
     routing::Router,
     task::{FIND_WITHIN, Served, Shared, survive},
     writes::batches::rulings,
@@ -22,6 +23,7 @@ use futures_util::{
     future::{join_all, select},
     stream::FuturesUnordered,
 };
+use oncekv_replication::Surroundings;
 use oncekv_types::{Error, Key, Moment, NodeId, RangeStamps, Span, Unique};
 use oncekv_wire::{Holder, Op, Reply};
 use std::{
@@ -59,6 +61,8 @@ pub struct Cutter {
     /// Scans that end at the same key share the next cut. Each queue has a task that serves it.
     queues: Shared<BTreeMap<Key, Vec<Waiting>>>,
     last_stretches: Shared<Arc<[Stretch]>>,
+    /// How long each node last took to answer.
+    round_trips: Shared<BTreeMap<NodeId, Duration>>,
 }
 
 /// The nodes that lead a span between them, each with the time that it took to say so, the quickest first.
@@ -66,7 +70,13 @@ type Leaders = Vec<(NodeId, Duration)>;
 
 impl Cutter {
     pub fn new(cx: Cx, router: Arc<Router>) -> Self {
-        Self { cx, router, queues: Shared::default(), last_stretches: Shared::default() }
+        Self {
+            cx,
+            router,
+            queues: Shared::default(),
+            last_stretches: Shared::default(),
+            round_trips: Shared::default(),
+        }
     }
 
     /// A cut of the span, and perhaps of keys before it, from after this call.
@@ -93,7 +103,9 @@ impl Cutter {
                 self.queues.with(|queues| queues.remove(&end));
                 return Ok(());
             }
-            let Some((span, leaders)) = self.widest_led(&waiting, &end).await? else { continue };
+            let Some((span, leaders)) = self.widest_led(&waiting, &end, patience == SLOW_FACTOR).await? else {
+                continue;
+            };
             let Some((cut, ranges)) = self.attempt(&span, &leaders, patience, &mut held).await? else {
                 patience = patience.saturating_mul(2);
                 continue;
@@ -110,11 +122,14 @@ impl Cutter {
     }
 
     /// The widest of the scans' spans that has all its leaders. So one that lacks a leader delays no narrower one.
-    async fn widest_led(&self, waiting: &[Waiting], end: &Key) -> Served<Option<(Span, Leaders)>> {
+    async fn widest_led(&self, waiting: &[Waiting], end: &Key, may_guess: bool) -> Served<Option<(Span, Leaders)>> {
         let starts = || waiting.iter().map(|scan| &scan.start);
         let mut next = starts().min();
         while let Some(start) = next {
             let span = Span { start: start.clone(), end: end.clone() };
+            if let Some(leaders) = may_guess.then(|| self.guess_leaders(&span)).flatten() {
+                return Ok(Some((span, leaders)));
+            }
             match self.find_leaders(&span).await? {
                 Ok(leaders) => return Ok(Some((span, leaders))),
                 Err(gap) => {
@@ -124,6 +139,17 @@ impl Cutter {
             }
         }
         Ok(None)
+    }
+
+    /// Those that the routes name, if each answers and has been timed. A wrong guess costs one short hold.
+    fn guess_leaders(&self, span: &Span) -> Option<Leaders> {
+        let timed = |env: &Env, node| {
+            let answers = env.peers.is_able(node) && !env.peers.is_quiet(node);
+            Some((self.round_trips.with(|trips| trips.get(&node).copied()).filter(|_| answers)?, node))
+        };
+        let leaders: BTreeSet<_> =
+            self.cx.env(|env| env.routes.overlapping(span).map(|it| timed(env, it.leader?)).collect::<Option<_>>())?;
+        Some(Vec::from_iter(leaders.into_iter().map(|(took, node)| (node, took)))).filter(|all| !all.is_empty())
     }
 
     /// Asks every member, since a route's leader is only a guess. Fails with a key that none of them leads.
@@ -214,7 +240,14 @@ impl Cutter {
     }
 
     async fn call(&self, node: NodeId, op: Op) -> oncekv_storage::Result<Option<Reply>> {
-        survive(self.cx.call(node, op, self.cx.now() + ROUND_AT_MOST).await)
+        let (began, is_one_trip) = (self.cx.now(), !matches!(op, Op::ConfirmPart(..)));
+        let reply = survive(self.cx.call(node, op, began + ROUND_AT_MOST).await)?;
+        self.round_trips.with(|trips| match reply {
+            Some(_) if is_one_trip => _ = trips.insert(node, self.cx.now() - began),
+            Some(_) => {}
+            None => _ = trips.remove(&node),
+        });
+        Ok(reply)
     }
 
     fn share(&self, stretches: Vec<Stretch>) -> Arc<[Stretch]> {

@@ -152,8 +152,9 @@ fn a_listing_needs_only_the_ranges_that_it_reads() {
         for entries in [1, 20, 70, 1001] {
             assert_eq!(page(cluster.call(0, list(entries))).entries.len(), KEYS.min(entries as usize));
         }
-        cluster.script.censor =
-            Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::Leads(_), .. })));
+        cluster.script.censor = Some(Box::new(|_, _, message| {
+            matches!(message, Message::Call { op: Op::Leads(_) | Op::OpenPart { .. }, .. })
+        }));
         assert_eq!(page(cluster.call(0, list(1))).entries.len(), 1);
         assert!(cluster.call(0, list(1001)).is_err());
     });
@@ -268,5 +269,21 @@ fn a_node_that_is_short_of_memory_closes_a_scan_sooner_if_it_was_left_after_its_
         cluster.sleep(ms(100));
         assert!(cluster.call(0, next_page(left)).is_err());
         assert!(cluster.call(0, next_page(followed)).is_ok());
+    });
+}
+
+#[test]
+fn a_scan_of_all_keys_takes_four_round_trips() {
+    tell_on_many_ranges(|cluster| {
+        let coordinator = members(cluster, "z")[0];
+        for (from, to) in cluster.nodes().flat_map(|from| (0..5).map(move |to| (from, to))) {
+            cluster.conditions(from, to).delay = ms(20)..ms(21);
+        }
+        let all = Request::Scan { scan: everything(), page: PageSize { entries: 1000, values: false, ..PAGE } };
+        for round_trips in [5, 4] {
+            let began = cluster.now;
+            assert_eq!(page(cluster.call(coordinator, all.clone())).entries.len(), KEYS);
+            assert!(cluster.now - began < ms(40) * round_trips + ms(35), "it took {:?}", cluster.now - began);
+        }
     });
 }
