@@ -55,6 +55,11 @@ impl Store {
         self.mark.hurry(&self.log);
     }
 
+    /// Whether values have been saved or read in the last few seconds.
+    pub fn has_traffic(&self) -> bool {
+        self.budget.traffic_bytes_per_s() > 0
+    }
+
     /// Whether batches are being spaced out, to stay under the disk's cap on operations.
     pub fn is_short_of_operations(&self) -> bool {
         !self.budget.thrift().spacing().is_zero()
