@@ -31,6 +31,8 @@ struct Follower {
     /// The commit index at the last two heartbeats. A follower that has the older of them keeps up.
     commits: [LogIndex; 2],
     lag: Lag,
+    /// What it had, and what was due, when [`Followers::take_progress`] last saw it sound.
+    counted: Option<(LogIndex, LogIndex)>,
 }
 
 #[derive(Default)]
@@ -101,8 +103,19 @@ impl Followers {
             let throttles = |follower: &Follower| follower.lag.throttles_writes(raft.matched(node), around.tick());
             self.get(raft, node).is_some_and(throttles)
                 && !around.is_outpaced(node)
+                && !around.is_overdue(node)
                 && self.is_sound(raft, node, around)
         })
+    }
+
+    /// How many entries a sound follower has taken since the last call, and how many have been committed.
+    pub fn take_progress(&mut self, raft: &Consensus, node: NodeId, around: &impl Surroundings) -> Option<(u64, u64)> {
+        let is_sound = self.get(raft, node).is_some() && self.is_sound(raft, node, around);
+        let follower = self.all.get_mut(&raft.range().member(node)?.replica)?;
+        let due = raft.synced_commit();
+        let now = Some((raft.matched(node).min(due), due)).filter(|&(matched, _)| is_sound && matched > LogIndex(0));
+        let (before, now) = std::mem::replace(&mut follower.counted, now).zip(now)?;
+        now.0.entries_since(before.0).zip(now.1.entries_since(before.1))
     }
 
     pub fn has_working_quorum(&self, raft: &Consensus, around: &impl Surroundings) -> bool {

@@ -76,7 +76,7 @@ pub trait Surroundings {
     fn is_excused(&self, _: NodeId) -> bool {
         false
     }
-    /// Whether writes need not wait for it: its disk is busy catching up, or placement moves the replicas that it can't keep up with.
+    /// Whether writes need not wait for it: it is catching up, or placement moves the replicas that it can't keep up with.
     fn is_outpaced(&self, _: NodeId) -> bool {
         false
     }

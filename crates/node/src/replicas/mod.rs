@@ -23,6 +23,7 @@ pub mod dirty;
 pub mod disowned;
 pub mod fates;
 pub mod force;
+mod gains;
 mod gaps;
 mod guesses;
 pub mod history;

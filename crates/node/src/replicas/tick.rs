@@ -28,6 +28,7 @@ pub struct Ticker {
     /// The state of the routes in which no replica was obsolete.
     routes_checked: Option<u64>,
     last_tick: Moment,
+    gains: super::gains::Gains,
 }
 
 impl Ticker {
@@ -83,11 +84,12 @@ impl Ticker {
             busy.extend(replica.group.has_news().then_some(range));
             if replica.group.is_leader() {
                 led.push(range);
+                self.gains.count(replica, env);
                 lagging.extend(replica.range().voters().filter(|&node| !replica.group.is_near(node, &env.peers)));
             }
             retained_bytes += replica.group.retained_bytes();
         }
-        env.peers.set_lagging(lagging);
+        env.peers.set_lagging(lagging, self.gains.take_gaining());
         if has_surge {
             replicas.notify(Notice::Changed);
         }

@@ -514,6 +514,11 @@ impl Group {
         self.followers.throttle_writes(&self.raft, around)
     }
 
+    /// How many entries a sound follower has taken since the last call, and how many have been committed.
+    pub fn take_progress(&mut self, node: NodeId, around: &impl Surroundings) -> Option<(u64, u64)> {
+        self.followers.take_progress(&self.raft, node, around)
+    }
+
     /// Whether it would keep up, but that it may be any way behind.
     pub(crate) fn is_sound(&self, node: NodeId, around: &impl Surroundings) -> bool {
         self.followers.is_sound(&self.raft, node, around)

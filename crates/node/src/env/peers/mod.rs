@@ -107,6 +107,8 @@ pub struct Peers {
     outpaced: Vec<NodeId>,
     /// The voters that lag in a range which this node leads.
     lagging: BTreeSet<NodeId>,
+    /// Those that take its entries faster than it commits new ones.
+    gaining: Vec<NodeId>,
     /// The silent peers whose whole zone is.
     in_lost_zone: Vec<NodeId>,
     unsaved: BTreeSet<NodeId>,
@@ -144,7 +146,9 @@ impl Surroundings for Peers {
     }
 
     fn is_outpaced(&self, node: NodeId) -> bool {
-        self.outpaced.contains(&node) || self.vitals(node).is_some_and(|vitals| vitals.is_behind)
+        self.outpaced.contains(&node)
+            || self.gaining.contains(&node)
+            || self.vitals(node).is_some_and(|vitals| vitals.is_behind)
     }
 
     fn may_yet_prove_old(&self, node: NodeId) -> bool {
@@ -182,6 +186,7 @@ impl Peers {
             slow: Vec::new(),
             outpaced: Vec::new(),
             lagging: BTreeSet::new(),
+            gaining: Vec::new(),
             in_lost_zone: Vec::new(),
             unsaved: BTreeSet::new(),
             news: Vec::new(),
@@ -275,8 +280,8 @@ impl Peers {
         self.outpaced = outpaced;
     }
 
-    pub fn set_lagging(&mut self, nodes: BTreeSet<NodeId>) {
-        self.lagging = nodes;
+    pub fn set_lagging(&mut self, nodes: BTreeSet<NodeId>, gaining: Vec<NodeId>) {
+        (self.lagging, self.gaining) = (nodes, gaining);
     }
 
     pub fn slow(&self) -> &[NodeId] {
