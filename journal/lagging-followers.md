@@ -36,6 +36,19 @@ one run each, on the same machines. Their traffic went through tunnels, which to
 The two builds don't judge alike: a range is now at risk when a follower is 1.5 s behind, and was at about 0.3 s. So the
 table doesn't show how much this change gains by itself. Its tests do: a follower at 60% to 95% of the writers' speed stays near.
 
+## A zone that returns
+
+`bench/trial.py returning-zone`, on capped disks that are two thirds busy: put p99 was 55 to 83 ms while the zone caught up, against 13 to 17 without it.
+
+| Rule | Put p99, ms | Writes held for followers, s | The zone leads again |
+|---|---|---|---|
+| Each range judges its follower | 55 | 7.6 | In the fourth 4 s |
+| No wait for a node that is copying a range | 80 | 10.2 | In the fifth |
+| **Nor for one that takes 1.1 entries for each commit, over all of a leader's ranges** | 19 | 2.1 | In the fifth |
+
+One run each. **The first guess was wrong:** after 27 s the leaders still have their logs, so nothing is copied. The entries of all ranges take one line, and each range
+gets its backlog in turn. While it waits, it looks neither gaining nor hopeless.
+
 ## Wrong guesses, and what is open
 
 - **Fewer, larger turns would save packets.** A node has 30 to 60 peers and a message for each every 5 ms, so 2 ms joins few. Dropped.
