@@ -76,6 +76,14 @@ class Cluster(ExitStack):
         self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="oncekv-", dir="/dev/shm")))
         self.launch(nodes, (f"storage.capacity={int(self.options.disk_gib * 1024)}MiB",))
 
+    def start_on_stand_ins(self, nodes: int = 3) -> None:
+        """ext4 on loop devices over memory. The node pins and submits, and a kernel worker copies, as a drive would."""
+        self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="oncekv-", dir="/dev/shm")))
+        size_bytes = int(self.options.disk_gib * 1024) << 20
+        made = (make_disk(self.dir / f"n{n + 1}", size_bytes, "ext4", 0) for n in range(nodes))
+        self.disks = [self.enter_context(disk) for disk in made]
+        self.launch(nodes, ())
+
     def launch(self, nodes: int, setting: tuple[str, ...], drives: int = 0) -> None:
         limits = [self.enter_context(memory_limit(gib)) for gib in [self.options.memory_gib] * nodes if gib]
         self.run_dev(nodes, setting, drives)

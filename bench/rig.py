@@ -8,6 +8,8 @@ A line has the operations a second, the µs of the three nodes and of the client
 first build's. That is the median of the rounds' ratios, with its 90% interval. The interval leaves out what differs by chance
 between two clusters, such as who leads what: give one build twice to see that. Work that a node does between slices isn't counted.
 
+tmpfs copies each write on the node's own thread, and pins no pages. With --stand-ins a node pays what it would for a drive.
+
 A put or a get is of 8 KiB, a draft 40 KB and a document 150 KB. `put+tls` runs with TLS and a revocable access key.
 """
 
@@ -70,7 +72,10 @@ class Build(Cluster):
         self.slices: list[tuple[Reading, Reading]] = []
 
     def start_load(self, arguments: str) -> None:
-        self.start_in_memory()
+        if self.options.stand_ins:
+            self.start_on_stand_ins()
+        else:
+            self.start_in_memory()
         secrets = self.dir / "secrets" if self.is_secure else None
         if secrets:
             create_key(self.options, secrets)
@@ -170,6 +175,7 @@ def main() -> None:
     parser.add_argument("--sessions", type=int, default=2000, help="open drafts")
     parser.add_argument("--load", default="200MB", help="what each cluster holds")
     parser.add_argument("--disk-gib", type=float, default=2, help="each node's capacity, which is taken from memory")
+    parser.add_argument("--stand-ins", action="store_true", help="stand-ins for fast drives, not tmpfs; needs root")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every node")
     add_options(parser)
     options = parser.parse_args()

@@ -3,15 +3,19 @@
 //!
 //! A base that is let go costs a read of the disk, and nothing else. See `journal/memory.md`.
 //!
-//! Over the goal, the allocator's free pages also go back, and far over it none are kept. If that and the bases are not enough, memory is *short*: bodies
+//! The pool of values gives back the huge pages that it has not used for a while.
+//!
+//! Over the goal, all free pages of the pool and the allocator go back, and far over it none are kept. If that and the bases are not enough, memory is *short*: bodies
 //! and work for peers get less, and idle scans are closed. Both states outlast their cause, since large values come in bursts, and what is
 //! handed out between two would be there when the next one comes.
 
 mod free_pages;
+mod huge_pages;
 
 use crate::{Config, inbox::Inbox, threads};
 use free_pages::FreePages;
 use oncekv_node::{Event, TICK};
+use oncekv_types::pool::Pool;
 use procfs::process::Process;
 use std::{
     io,
@@ -38,6 +42,9 @@ const STEPS: i64 = 20;
 /// Giving memory back ends the excess, but not the load that made it.
 const SHORT_FOR: Duration = Duration::from_secs(15);
 
+/// A huge page of the pool goes back once it has been idle for one to two of these.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+
 /// The goal is for the default sizes. An operator who has set one has divided the memory by hand.
 fn is_ours_to_divide(config: &Config, bases_bytes: u64) -> bool {
     let sizes = [config.compression.cache, config.storage.cache, config.limits.memory];
@@ -49,15 +56,27 @@ fn is_ours_to_divide(config: &Config, bases_bytes: u64) -> bool {
 pub fn divide(config: &Config, bases_bytes: u64, inbox: Inbox, is_short: watch::Sender<bool>) -> io::Result<DropGuard> {
     let stop = CancellationToken::new();
     let guard = stop.clone().drop_guard();
-    if is_ours_to_divide(config, bases_bytes) {
-        threads::spawn("memory", move || watch_over(bases_bytes, &inbox, &is_short, &stop))?;
-    }
+    let (pool, is_ours) = (huge_pages::pool(), is_ours_to_divide(config, bases_bytes));
+    threads::spawn("memory", move || {
+        if is_ours {
+            watch_over(bases_bytes, pool, &inbox, &is_short, &stop);
+        }
+        while !stop.is_cancelled() {
+            pool.give_back_idle();
+            sleep(IDLE_AFTER);
+        }
+    })?;
     Ok(guard)
 }
 
-fn watch_over(bases_bytes: u64, inbox: &Inbox, shortage: &watch::Sender<bool>, stop: &CancellationToken) {
+fn watch_over(bases_bytes: u64, pool: &Pool, inbox: &Inbox, shortage: &watch::Sender<bool>, stop: &CancellationToken) {
     let (mut division, mut free_pages) = (Division::new(bases_bytes, Instant::now()), FreePages::default());
+    let mut swept_at = Instant::now();
     while !stop.is_cancelled() {
+        if swept_at.elapsed() >= IDLE_AFTER {
+            pool.give_back_idle();
+            swept_at = Instant::now();
+        }
         // It fails while the node is out of file handles.
         let Ok(pages) = Process::myself().and_then(|process| process.statm()) else {
             sleep(TICK);
@@ -77,6 +96,7 @@ fn watch_over(bases_bytes: u64, inbox: &Inbox, shortage: &watch::Sender<bool>, s
         free_pages.keep(!division.is_over(now));
         if resident_bytes > GOAL_BYTES {
             free_pages.give_back();
+            pool.give_back_all();
         }
         sleep(if resident_bytes > GOAL_BYTES / 2 { LOOK_EVERY } else { TICK });
     }

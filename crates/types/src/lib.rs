@@ -49,6 +49,7 @@ mod staging;
 mod stamps;
 mod tables;
 mod time;
+pub mod pool;
 pub mod timeouts;
 mod versions;
 mod write;

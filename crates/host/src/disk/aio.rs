@@ -9,12 +9,14 @@
 #![expect(unsafe_code, reason = "no maintained crate wraps these four system calls")]
 
 use crate::errors::{is_shortage, patiently};
-use rustix::io::ReadWriteFlags;
+use bytes::BufMut;
+use oncekv_types::ValueBuffer;
+use rustix::io::{ReadWriteFlags, pread};
 use std::{
     cell::RefCell,
     fs::File,
     io::{self, ErrorKind, IoSlice},
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    os::fd::AsRawFd,
     sync::Once,
     time::{Duration, Instant},
 };
@@ -27,10 +29,12 @@ pub const READ_DEPTH: usize = 16;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 pub enum Operation<'a> {
+    /// `into` must have room for it. It shows the bytes only once all have come.
     Read {
         file: &'a File,
         offset_bytes: u64,
-        into: &'a mut [u8],
+        len_bytes: usize,
+        into: &'a mut ValueBuffer,
     },
     /// With [`ReadWriteFlags::DSYNC`], it is durable once it has ended.
     Write {
@@ -55,7 +59,18 @@ struct Completion {
 impl Operation<'_> {
     fn run_alone(&mut self) -> io::Result<()> {
         match self {
-            Self::Read { file, offset_bytes, into } => patiently(|| file.read_exact_at(into, *offset_bytes)),
+            Self::Read { file, offset_bytes, len_bytes, into } => {
+                // SAFETY: a read leaves nothing uninitialised that was not.
+                let mut left = unsafe { &mut into.end().chunk_mut().as_uninit_slice_mut()[..*len_bytes] };
+                while !left.is_empty() {
+                    let at = *offset_bytes + (*len_bytes - left.len()) as u64;
+                    match patiently(|| Ok(pread(&file, &mut *left, at)?.0.len()))? {
+                        0 => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the file ends too soon")),
+                        bytes => left = &mut left[bytes..],
+                    }
+                }
+                Ok(())
+            }
             Self::Write { file, offset_bytes, from, flags } => {
                 let (mut slices, mut at) = (from.to_vec(), *offset_bytes);
                 let mut left = &mut slices[..];
@@ -77,8 +92,9 @@ impl Operation<'_> {
     fn request(&mut self, number: usize) -> (libc::iocb, usize) {
         // The opcodes are `IOCB_CMD_PREAD`, `IOCB_CMD_PWRITEV` and `IOCB_CMD_FDSYNC`.
         let (opcode, file, offset_bytes, address, count, bytes) = match self {
-            Self::Read { file, offset_bytes, into } => {
-                (0, *file, *offset_bytes, into.as_mut_ptr() as u64, into.len(), into.len())
+            Self::Read { file, offset_bytes, len_bytes, into } => {
+                let room = &mut into.end().chunk_mut()[..*len_bytes];
+                (0, *file, *offset_bytes, room.as_mut_ptr() as u64, *len_bytes, *len_bytes)
             }
             Self::Write { file, offset_bytes, from, .. } => {
                 (8, *file, *offset_bytes, from.as_ptr() as u64, from.len(), from.iter().map(|slice| slice.len()).sum())
@@ -170,7 +186,15 @@ impl Drop for Context {
 /// Waits for them all, and returns one result for each. A read that meets the end of its file is an error.
 pub fn run(operations: &mut [Operation]) -> Vec<io::Result<()>> {
     let mut results = side_by_side(operations).into_iter();
-    operations.iter_mut().map(|each| results.next().flatten().unwrap_or_else(|| each.run_alone())).collect()
+    let finish = |operation: &mut Operation| {
+        results.next().flatten().unwrap_or_else(|| operation.run_alone())?;
+        if let Operation::Read { len_bytes, into, .. } = operation {
+            // SAFETY: a read succeeds only once the kernel has written all of its bytes.
+            unsafe { into.end().advance_mut(*len_bytes) };
+        }
+        Ok(())
+    };
+    operations.iter_mut().map(finish).collect()
 }
 
 /// Does nothing if there is only one operation, or no queue is to be had.
@@ -201,15 +225,27 @@ mod tests {
     #[test]
     fn what_the_queue_refuses_is_done_without_it() {
         let file = tempfile::tempfile().unwrap();
-        let (from, mut into) = ([IoSlice::new(b"one "), IoSlice::new(b"two")], [0; 6]);
+        let (from, mut into) = ([IoSlice::new(b"one "), IoSlice::new(b"two")], ValueBuffer::aligned(6));
         let mut operations = [
             Operation::Write { file: &file, offset_bytes: 1, from: &from, flags: ReadWriteFlags::DSYNC },
             Operation::Sync(&file),
-            Operation::Read { file: &file, offset_bytes: 2, into: &mut into },
+            Operation::Read { file: &file, offset_bytes: 2, len_bytes: 6, into: &mut into },
         ];
         // The kernel knows no such queue.
         assert!(Context { id: 0, depth: 2 }.run(&mut operations).iter().all(Option::is_none));
-        operations.iter_mut().for_each(|each| each.run_alone().unwrap());
-        assert_eq!(into, *b"ne two");
+        operations.chunks_mut(1).flat_map(run).for_each(Result::unwrap);
+        assert_eq!(into.as_ref(), b"ne two");
+    }
+
+    #[test]
+    fn a_read_that_meets_the_end_of_its_file_shows_nothing() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(10).unwrap();
+        let mut buffers = [5, 10, 11].map(|len_bytes| (len_bytes, ValueBuffer::aligned(len_bytes)));
+        let mut reads = buffers.each_mut().map(|(len_bytes, into)| {
+            Operation::Read { file: &file, offset_bytes: 0, len_bytes: *len_bytes, into }
+        });
+        assert_eq!(Vec::from_iter(run(&mut reads).iter().map(Result::is_ok)), [true, true, false]);
+        assert_eq!(buffers.map(|(_, buffer)| buffer.as_ref().len()), [5, 10, 0]);
     }
 }

@@ -2,16 +2,16 @@
 
 use super::{
     aio::{self, Operation},
-    buffers::Buffers,
     handles::{Handle, Handles},
 };
 use crate::{
     errors::{io_error, patiently, read_error},
     files::sync_folder,
 };
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use itertools::Itertools;
 use oncekv_storage::disk::{BLOCK_BYTES, DiskError, FileId, FileInfo, Region, Run};
+use oncekv_types::ValueBuffer;
 use rustix::{
     fs::{FallocateFlags, fallocate},
     io::ReadWriteFlags,
@@ -38,7 +38,6 @@ const RESERVE_STEP_BYTES: u64 = 1 << 20;
 
 pub struct Files {
     handles: Handles,
-    buffers: Buffers,
     /// As it was last reserved.
     journal_bytes: AtomicU64,
 }
@@ -46,7 +45,7 @@ pub struct Files {
 impl Files {
     pub fn new(folder: &Path, writable: bool) -> Result<Self, DiskError> {
         let handles = Handles::new(folder, writable).map_err(|error| io_error(folder.display(), error))?;
-        Ok(Self { handles, buffers: Buffers::default(), journal_bytes: 0.into() })
+        Ok(Self { handles, journal_bytes: 0.into() })
     }
 
     /// Writes the runs side by side, and then syncs their files side by side. A file's only run is a durable write
@@ -88,8 +87,8 @@ impl Files {
         let by_file = runs.iter().into_group_map_by(|run| run.region.file);
         let needs_sync = |file: &FileId| !matches!(by_file[file][..], [only] if only.region.len_bytes > 0);
         let runs: Vec<_> = runs.iter().filter(|run| run.region.len_bytes > 0).collect();
-        let mut buffers: Vec<_> = runs.iter().map(|run| self.buffers.take(copied_bytes(run))).collect();
-        let slices: Vec<_> = runs.iter().zip(&mut buffers).map(|(run, buffer)| lay_out(run, buffer.as_mut())).collect();
+        let mut buffers: Vec<_> = runs.iter().map(|run| ValueBuffer::aligned(copied_bytes(run))).collect();
+        let slices: Vec<_> = runs.iter().zip(&mut buffers).map(|(run, buffer)| lay_out(run, buffer)).collect();
         let writes = runs.iter().zip(&slices).map(|(run, from)| Operation::Write {
             file: &files[&run.region.file].file,
             offset_bytes: run.region.offset_bytes,
@@ -110,17 +109,17 @@ impl Files {
     pub fn read(&self, regions: &[Region]) -> Vec<Result<Bytes, DiskError>> {
         let opened = regions
             .iter()
-            .map(|region| Ok((self.handles.get(region.file)?, self.buffers.take(region.len_bytes as usize))));
+            .map(|region| Ok((self.handles.get(region.file)?, ValueBuffer::aligned(region.len_bytes as usize))));
         let mut opened: Vec<io::Result<_>> = opened.collect();
         let reads = regions.iter().zip(&mut opened).filter_map(|(region, opened)| {
-            let (handle, buffer) = opened.as_mut().ok()?;
-            Some(Operation::Read { file: &handle.file, offset_bytes: region.offset_bytes, into: buffer.as_mut() })
+            let ((handle, into), len_bytes) = (opened.as_mut().ok()?, region.len_bytes as usize);
+            Some(Operation::Read { file: &handle.file, offset_bytes: region.offset_bytes, len_bytes, into })
         });
         let mut results = aio::run(&mut reads.collect_vec()).into_iter();
         let read = regions.iter().zip(opened).map(|(&region, opened)| {
             let filled =
                 opened.and_then(|(_, buffer)| results.next().expect("each read has a result").map(|()| buffer));
-            filled.map(Bytes::from_owner).map_err(|error| read_error(self.place(region), error))
+            filled.map(ValueBuffer::finish).map_err(|error| read_error(self.place(region), error))
         });
         read.collect()
     }
@@ -223,24 +222,24 @@ fn copied_bytes(run: &Run) -> usize {
 }
 
 /// The run as aligned slices. What can't stay where it is gets copied into `spare`, and padded.
-fn lay_out<'a>(run: &'a Run, mut spare: &'a mut [u8]) -> Vec<IoSlice<'a>> {
-    // `spare` stands for the run from `sliced` on, and is ready up to `gathered`.
-    let (mut sliced, mut gathered, mut slices) = (0, 0, Vec::new());
+fn lay_out<'a>(run: &'a Run, spare: &'a mut ValueBuffer) -> Vec<IoSlice<'a>> {
+    // Each stretch that stays, and how much of `spare` goes before it.
+    let (mut staying, mut laid_bytes) = (Vec::new(), 0);
     for part @ (offset, bytes) in &run.parts {
         let (whole, rest) = bytes.split_at(in_place_bytes(run, part));
-        spare[gathered..offset - sliced].fill(0);
-        gathered = offset - sliced;
+        spare.end().put_bytes(0, offset - laid_bytes);
         if !whole.is_empty() {
-            let copied;
-            (copied, spare) = spare.split_at_mut(gathered);
-            slices.extend([IoSlice::new(copied), IoSlice::new(whole)]);
-            (sliced, gathered) = (offset + whole.len(), 0);
+            staying.push((spare.as_ref().len(), whole));
         }
-        spare[gathered..][..rest.len()].copy_from_slice(rest);
-        gathered += rest.len();
+        spare.end().put_slice(rest);
+        laid_bytes = offset + bytes.len();
     }
-    spare[gathered..].fill(0);
-    slices.push(IoSlice::new(spare));
+    spare.end().put_bytes(0, run.region.len_bytes as usize - laid_bytes);
+    let (copied, mut start, mut slices) = ((*spare).as_ref(), 0, Vec::new());
+    for (end, whole) in staying {
+        slices.extend([&copied[std::mem::replace(&mut start, end)..end], whole].map(IoSlice::new));
+    }
+    slices.push(IoSlice::new(&copied[start..]));
     slices.retain(|slice| !slice.is_empty());
     slices
 }

@@ -4,7 +4,6 @@
 
 mod aio;
 mod ballast;
-mod buffers;
 mod convoy;
 mod drives;
 mod encryption;

@@ -1,6 +1,5 @@
 //! What a node can't run without, checked before it starts so that the lack has a name.
 
-use super::buffers::Buffers;
 use anyhow::{Result, bail, ensure};
 use oncekv_storage::disk::BLOCK_BYTES;
 use rustix::{
@@ -60,7 +59,7 @@ pub fn check(folder: &Path) -> Result<()> {
             bail!("the file system of {} does not support {feature}; use ext4 or XFS", folder.display());
         }
     }
-    let block = Buffers::default().take(BLOCK_BYTES as usize);
+    let block = oncekv_types::ValueBuffer::zeroed(BLOCK_BYTES as usize);
     explain_write(folder, pwritev2(&file, &[IoSlice::new(block.as_ref())], BLOCK_BYTES, ReadWriteFlags::DSYNC))
 }
 

@@ -1,6 +1,6 @@
 //! Recent blobs, by version. A version's bytes never change, so nothing here can be stale.
 
-use oncekv_types::{Value, Version};
+use oncekv_types::{Value, Version, pool};
 use std::collections::VecDeque;
 
 /// What one cached blob takes in memory, beyond its bytes.
@@ -13,7 +13,7 @@ pub struct Cache {
     blobs: foldhash::HashMap<Version, Cached>,
     order: VecDeque<Version>,
     room_bytes: i64,
-    /// Freeing memory that has gone cold is slow, so that is left to whoever takes these.
+    /// Freeing heap memory that has gone cold is slow, so that is left to whoever takes these.
     evicted: Vec<Value>,
     evicted_bytes: u64,
 }
@@ -61,8 +61,10 @@ impl Cache {
                 self.order.push_back(oldest);
             } else {
                 self.room_bytes += weight(&cached.value);
-                self.evicted_bytes += weight(&cached.value) as u64;
-                self.evicted.push(cached.value);
+                if !pool::holds(cached.value.bytes()) {
+                    self.evicted_bytes += weight(&cached.value) as u64;
+                    self.evicted.push(cached.value);
+                }
             }
         }
     }

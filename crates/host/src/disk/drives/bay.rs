@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Config,
-    disk::{buffers::Buffers, check_encrypted},
+    disk::check_encrypted,
     errors::if_present,
     pool::Pool,
     threads,
@@ -200,7 +200,6 @@ pub fn describe(id: MountId, device: &Device, limit_bytes: u64) -> Result<Mount,
 pub struct Prober {
     /// `None` if drives are only read.
     pub config: Option<Config>,
-    pub buffers: Buffers,
     pub bad_blocks: Arc<Mutex<BadBlocks>>,
 }
 

@@ -11,13 +11,13 @@ use super::{
     queue::Queue,
 };
 use crate::{
-    disk::buffers::Buffers,
     errors::{if_present, io_error, is_media_error, patiently, read_error},
 };
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, DriveJob, FileId, Label, MountId, Purpose, Region, Run};
 use parking_lot::Mutex;
+use oncekv_types::ValueBuffer;
 use rustix::{
     fs::{FallocateFlags, fallocate},
     io::Errno,
@@ -53,7 +53,6 @@ pub struct Device {
     /// The mount has ended because something else is at the path, and not for a fault.
     has_moved: AtomicBool,
     is_writable: bool,
-    buffers: Buffers,
 }
 
 impl Device {
@@ -70,7 +69,6 @@ impl Device {
             is_ours: false.into(),
             has_moved: false.into(),
             is_writable: prober.config.is_some(),
-            buffers: prober.buffers.clone(),
             bad_blocks: prober.bad_blocks.clone(),
         }
     }
@@ -182,9 +180,9 @@ impl Device {
     }
 
     fn read(&self, region: Region, gives_way: bool) -> io::Result<Bytes> {
-        let mut buffer = self.buffers.take(region.len_bytes as usize);
+        let mut buffer = ValueBuffer::zeroed(region.len_bytes as usize);
         match self.fill(region.file, region.offset_bytes, buffer.as_mut(), gives_way)? == region.len_bytes as usize {
-            true => Ok(Bytes::from_owner(buffer)),
+            true => Ok(buffer.finish()),
             false => Err(ErrorKind::UnexpectedEof.into()),
         }
     }
@@ -237,23 +235,23 @@ impl Device {
         if stream.bytes.len() < len {
             self.extend(&mut stream, len)?;
         }
-        let mut wanted = self.buffers.take(len);
+        let mut wanted = ValueBuffer::zeroed(len);
         wanted.as_mut().copy_from_slice(stream.bytes.get(..len).ok_or(ErrorKind::UnexpectedEof)?);
         stream.skip_to(region.offset_bytes + region.len_bytes);
-        Ok((Bytes::from_owner(wanted), stream))
+        Ok((wanted.finish(), stream))
     }
 
     /// Reads until the stream has `least` bytes, and then its reach.
     fn extend(&self, stream: &mut Stream, least: usize) -> io::Result<()> {
         stream.reach_bytes = self.ahead.lock().next_reach_bytes(stream);
         let held = stream.bytes.len();
-        let mut buffer = self.buffers.take(least.max(held) + stream.reach_bytes as usize);
+        let mut buffer = ValueBuffer::zeroed(least.max(held) + stream.reach_bytes as usize);
         let (first, rest) = buffer.as_mut().split_at_mut(held);
         first.copy_from_slice(&stream.bytes);
         let filled = self.fill(stream.file, stream.end_bytes(), rest, true)?;
         stream.has_ended = filled < rest.len();
         stream.read_at = if held > 0 { stream.read_at } else { Instant::now() };
-        stream.bytes = Bytes::from_owner(buffer).slice(..held + filled - filled % BLOCK_BYTES as usize);
+        stream.bytes = buffer.finish().slice(..held + filled - filled % BLOCK_BYTES as usize);
         Ok(())
     }
 
@@ -299,7 +297,7 @@ impl Device {
     fn write(&self, handle: &File, run: &Run) -> io::Result<()> {
         let (Region { offset_bytes, len_bytes, .. }, drive) = (run.region, self.label.lock().id);
         self.bad_blocks.lock().forget(drive, run.region);
-        let mut buffer = self.buffers.take(PIECE_BYTES);
+        let mut buffer = ValueBuffer::zeroed(PIECE_BYTES);
         for start in (0..len_bytes as usize).step_by(PIECE_BYTES) {
             let piece = &mut buffer.as_mut()[..PIECE_BYTES.min(len_bytes as usize - start)];
             lay_out(run, start, piece);
