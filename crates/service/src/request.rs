@@ -289,6 +289,20 @@ pub enum Request {
 }
 
 impl Request {
+    /// The values that it puts.
+    pub fn new_values(&mut self) -> impl Iterator<Item = &mut oncekv_types::Value> {
+        use oncekv_types::{Action, Change};
+        let (single, operations) = match self {
+            Self::Write(Write { change: Change::Put { value, .. }, .. }) => (Some(value), &mut [][..]),
+            Self::Write(Write { change: Change::Batch(batch), .. }) | Self::Batch(batch) => (None, &mut batch.operations[..]),
+            _ => (None, &mut [][..]),
+        };
+        single.into_iter().chain(operations.iter_mut().filter_map(|operation| match &mut operation.action {
+            Action::Put { value, .. } => Some(value),
+            _ => None,
+        }))
+    }
+
     /// A check of no keys. `CheckStarted` then says that all is decided that the key's range had proposed before the call.
     pub fn barrier(key: Key) -> Self {
         Self::StartCheck(Span { start: key.clone(), end: key })

@@ -110,8 +110,13 @@ impl Cluster {
         self.machines[node].process.iter_mut().for_each(|process| process.leapt += time);
     }
 
-    pub(crate) fn tell(&mut self, life: Life, event: Event) {
+    pub(crate) fn tell(&mut self, life: Life, mut event: Event) {
         let Some(process) = self.process(life) else { return };
+        if let Event::Request { id, request, .. } = &mut event {
+            // A batch then has blobs with different seeds, and with none.
+            let hasher = oncekv_types::BlobHasher { seed: std::num::NonZeroU64::MIN | !id.0, least_bytes: 0 };
+            request.new_values().filter(|_| id.0 % 4 > 0).for_each(|value| hasher.hash(value, &process.node.outlook()));
+        }
         process.inbox.push(event);
         self.rouse(life);
     }

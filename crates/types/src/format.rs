@@ -32,7 +32,16 @@ pub fn encode_onto<T: Encode<()> + ?Sized>(record: &T, bytes: &mut Vec<u8>) {
 
 /// Ignores whatever follows the record.
 pub fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Result<T, Malformed> {
-    minicbor::decode(bytes).map_err(|error| Malformed { kind: std::any::type_name::<T>(), reason: error.to_string() })
+    decode_first(bytes).map(|(record, _)| record)
+}
+
+/// Also gives what follows the record.
+pub fn decode_first<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    let mut decoder = Decoder::new(bytes);
+    match decoder.decode() {
+        Ok(record) => Ok((record, &bytes[decoder.position()..])),
+        Err(error) => Err(Malformed { kind: std::any::type_name::<T>(), reason: error.to_string() }),
+    }
 }
 
 /// Also refuses fields that it doesn't know. For what every replica must take in the same way.

@@ -1,6 +1,6 @@
 //! Values, and what is known about them.
 
-use crate::{Attributes, Stamped, Tail, Version, format};
+use crate::{Attributes, BlobHash, Stamped, Tail, Version, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,9 @@ pub struct Value {
     #[serde(skip)]
     #[cbor(skip)]
     compressed: Option<Arc<Value>>,
+    #[serde(skip)]
+    #[cbor(skip)]
+    hash: Option<BlobHash>,
 }
 
 impl PartialEq for Value {
@@ -77,6 +80,7 @@ impl Value {
             bytes,
             digest: None,
             compressed: None,
+            hash: None,
         }
     }
 
@@ -107,6 +111,16 @@ impl Value {
 
     pub fn compressed(&self) -> Option<&Value> {
         self.compressed.as_deref()
+    }
+
+    /// If the node that it first reached has taken one.
+    pub fn hash(&self) -> Option<BlobHash> {
+        self.hash
+    }
+
+    /// It must be that of these bytes. A restart may drop a batch whose blob has another.
+    pub fn set_hash(&mut self, hash: Option<BlobHash>) {
+        self.hash = hash;
     }
 
     pub fn fingerprint(&self) -> Fingerprint {

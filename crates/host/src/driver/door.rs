@@ -5,7 +5,7 @@ use futures_util::FutureExt;
 use oncekv_node::{Event, RequestId};
 use oncekv_service::{Answer, Request, Service};
 use oncekv_types::{
-    Arrival, Certainty, Change, Departure, Error, Moment, Outlook, Write,
+    Arrival, BlobHasher, Certainty, Change, Departure, Error, Moment, Outlook, Write,
     timeouts::{HOST_ANSWERS_WITHIN, OPEN_WITHIN},
 };
 use std::pin::Pin;
@@ -14,8 +14,12 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
+/// For a shorter value, the seed in each replica's log would cost more than the two passes that it saves.
+const HASHED_FROM_BYTES: u64 = 16 << 10;
+
 pub struct Door {
     began: Uptime,
+    hasher: BlobHasher,
     inbox: watch::Sender<Option<Inbox>>,
     /// When the node's last absence ended.
     pub back_at: watch::Sender<Moment>,
@@ -28,6 +32,7 @@ impl Door {
     pub fn new(began: Uptime) -> Self {
         Self {
             began,
+            hasher: BlobHasher { seed: rand::random(), least_bytes: HASHED_FROM_BYTES },
             inbox: Default::default(),
             back_at: Default::default(),
             outlook: watch::Sender::new(Outlook { certainty: Certainty::Unknown, ..Outlook::default() }),
@@ -66,8 +71,12 @@ impl Service for Door {
         &self,
         arrival: Arrival,
         departure: Option<Departure>,
-        request: Request,
+        mut request: Request,
     ) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+        for value in request.new_values() {
+            let outlook = *self.outlook.borrow();
+            self.hasher.hash(value, &outlook);
+        }
         let unanswered = request.if_unanswered();
         if let Some(inbox) = self.inbox.borrow().as_ref() {
             let call = Call::post(inbox, arrival, departure, request);

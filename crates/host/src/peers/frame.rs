@@ -5,7 +5,6 @@ use super::progress::Gauge;
 use crate::seal::{self, PREFIX_BYTES};
 use anyhow::{Result, ensure};
 use bytes::{BufMut, Bytes};
-use oncekv_types::format;
 use oncekv_wire::{MAX_HEAD_BYTES, Message, Partial};
 use std::io::{self, ErrorKind, IoSlice};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -30,10 +29,10 @@ impl Batch {
     pub fn push(&mut self, message: &Message) {
         let start = self.heads.len();
         self.heads.extend([0; PREFIX_BYTES]);
-        format::encode_onto(message, &mut self.heads);
+        let values = message.encode_onto(&mut self.heads);
         let (prefix, head) = self.heads[start..].split_at_mut(PREFIX_BYTES);
         prefix.copy_from_slice(&seal::prefix(head));
-        self.values.extend(message.values().into_iter().map(|value| (self.heads.len(), value.bytes().clone())));
+        self.values.extend(values.into_iter().map(|value| (self.heads.len(), value.bytes().clone())));
         self.frames += 1;
     }
 

@@ -50,6 +50,7 @@ mod spans;
 mod staging;
 mod stand_ins;
 mod tombstones;
+mod torn_batches;
 mod two_histories;
 mod unsynced_commits;
 mod upgrades;

@@ -100,7 +100,7 @@ fn records_keep_their_bytes() {
         Note::Ballot { range: RangeId(3), ballot: Bytes::from_static(b"vote") },
         Note::Entry { range: RangeId(4), commit: LogIndex(5), entry: entries().remove(1) },
     ];
-    let batch = Batch { number: 7, synced: 6, notes, annex: None, blobs_hash: None, checkpoint: None };
+    let batch = Batch { number: 7, synced: 6, notes, annex: None, blobs_hash: None, checkpoint: None, seeds: Vec::new() };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
 
@@ -138,7 +138,7 @@ fn headers_and_checkpoints_say_how_long_an_annex_was() {
 fn with_annex(seen_bytes: Option<u32>) -> String {
     let annex = crate::model::Annex { segment: SORTED, seen_bytes };
     let batch =
-        Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(annex), blobs_hash: None, checkpoint: None };
+        Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(annex), blobs_hash: None, checkpoint: None, seeds: Vec::new() };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     let checkpoint = Checkpoint { annexes: vec![annex], ..checkpoint() };
@@ -148,8 +148,20 @@ fn with_annex(seen_bytes: Option<u32>) -> String {
 
 #[test]
 fn a_header_keeps_the_hash_of_its_blobs() {
-    let blobs_hash = Some(super::header::hash_blobs(0x5a17, &[vec![1; 3000].into(), "blob".into()]));
-    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash, checkpoint: None };
+    let blobs_hash = Some(super::header::hash_blobs(0x5a17, &[vec![1; 3000].into(), "blob".into()].map(oncekv_types::Value::new)));
+    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash, checkpoint: None, seeds: Vec::new() };
+    let header = batch.encode(0x5a17);
+    assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
+    insta::assert_snapshot!(line("header", &header));
+}
+
+#[test]
+fn a_header_keeps_the_seeds_of_the_hashes_that_its_blobs_came_with() {
+    let mut blobs = [vec![1; 3000].into(), "blob".into()].map(oncekv_types::Value::new);
+    let own = oncekv_types::BlobHash::of(0x5eed.try_into().unwrap(), blobs[0].bytes());
+    blobs[0].set_hash(Some(own));
+    let (blobs_hash, seeds) = (Some(super::header::hash_blobs(0x5a17, &blobs)), super::header::seeds(&blobs));
+    let batch = Batch { number: 7, synced: 6, blobs_hash, checkpoint: Some(3), seeds, ..Batch::default() };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     insta::assert_snapshot!(line("header", &header));
@@ -157,7 +169,7 @@ fn a_header_keeps_the_hash_of_its_blobs() {
 
 #[test]
 fn a_header_names_the_checkpoint_that_it_follows() {
-    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash: None, checkpoint: Some(3) };
+    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash: None, checkpoint: Some(3), seeds: Vec::new() };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     insta::assert_snapshot!(line("header", &header));
@@ -241,6 +253,7 @@ fn a_note_takes_no_more_than_is_allowed_for_it() {
         annex: None,
         blobs_hash: Some(u64::MAX),
         checkpoint: Some(u64::MAX),
+        seeds: Vec::new(),
     };
     let len_bytes = |notes| batch(notes).encode(0).len() as u64;
     assert!(len_bytes(vec![note.clone(); 30]) <= super::header::len_bytes([&note; 30].into_iter(), 0));

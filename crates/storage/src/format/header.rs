@@ -17,12 +17,15 @@ use crate::{
 };
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
-use oncekv_types::{LogIndex, RangeId, checksum, format::encode_onto, hash_bytes};
+use oncekv_types::{LogIndex, RangeId, Value, checksum, format::encode_onto, hash_bytes};
+use std::num::NonZeroU64;
 
 const PREFIX_BYTES: usize = 20;
 /// The most that an extent takes in a note, and that all else in it takes but its command and inline blob.
 pub const EXTENT_BYTES: u64 = 19;
 pub const NOTE_BYTES: u64 = 96;
+/// The most that a blob's seed takes, with its part of their array.
+pub const SEED_BYTES: u64 = 10;
 
 #[derive(Encode, Decode, CborLen)]
 struct Body<'a> {
@@ -41,6 +44,9 @@ struct Body<'a> {
     annex_seen_bytes: Option<u32>,
     #[n(6)]
     checkpoint: Option<u64>,
+    /// Since format 7.
+    #[n(7)]
+    seeds: Option<Vec<Option<NonZeroU64>>>,
 }
 
 #[derive(Encode, Decode, CborLen)]
@@ -76,8 +82,24 @@ impl From<NoteRow<'_>> for Note {
 
 /// Tells whether a batch's blobs reached their blocks. Their checksums can't: what lay there before may have the same
 /// ones, as all values do that end with their own CRC. This hash is not linear, and no client knows the salt.
-pub fn hash_blobs<'a>(salt: u64, blobs: impl IntoIterator<Item = &'a Bytes>) -> u64 {
-    blobs.into_iter().fold(salt, |hash, blob| hash_bytes(hash, blob))
+///
+/// A blob that has a hash of its own is not read again.
+pub fn hash_blobs(salt: u64, blobs: &[Value]) -> u64 {
+    blobs.iter().fold(salt, |hash, blob| match blob.hash() {
+        Some(own) => hash_bytes(hash, &own.hash.to_le_bytes()),
+        None => hash_bytes(hash, blob.bytes()),
+    })
+}
+
+/// See [`Batch::seeds`].
+pub fn seeds(blobs: &[Value]) -> Vec<Option<NonZeroU64>> {
+    let seeds = blobs.iter().map(|blob| blob.hash().map(|own| own.seed));
+    if seeds.clone().any(|seed| seed.is_some()) { seeds.collect() } else { Vec::new() }
+}
+
+/// What they add to a header.
+pub fn seeds_bytes(seeds: &[Option<NonZeroU64>]) -> u64 {
+    if seeds.is_empty() { 0 } else { minicbor::len(seeds) as u64 }
 }
 
 /// The most that the note takes in a header, but for its extents.
@@ -108,7 +130,8 @@ impl Batch {
         let annex = self.annex.map(|annex| place::segment_code(annex.segment));
         let annex_seen_bytes = self.annex.and_then(|annex| annex.seen_bytes);
         let Self { number, synced, blobs_hash, checkpoint, .. } = *self;
-        encode_onto(&Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes, checkpoint }, &mut bytes);
+        let seeds = Some(self.seeds.clone()).filter(|seeds| !seeds.is_empty());
+        encode_onto(&Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes, checkpoint, seeds }, &mut bytes);
         let body_bytes = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..8].copy_from_slice(&salt.to_le_bytes());
         bytes[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
@@ -120,17 +143,18 @@ impl Batch {
 
     /// How many of its bytes follow its blobs' hash, if it has a checkpoint.
     pub fn bytes_after_hash(&self) -> usize {
-        minicbor::len(self.annex.and_then(|annex| annex.seen_bytes)) + minicbor::len(self.checkpoint)
+        let seen_bytes = self.annex.and_then(|annex| annex.seen_bytes);
+        minicbor::len(seen_bytes) + minicbor::len(self.checkpoint) + seeds_bytes(&self.seeds) as usize
     }
 
     /// The batch that `bytes` begin with, and its length, if one with this salt is there whole. One that is whole
     /// and can't be decoded is an error.
     pub fn decode(bytes: &[u8], salt: u64) -> Result<Option<(Self, u64)>> {
         let Some(body) = intact_body(bytes, salt) else { return Ok(None) };
-        let Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes: seen_bytes, checkpoint } = decode(body)?;
+        let Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes: seen_bytes, checkpoint, seeds } = decode(body)?;
         let notes = notes.into_iter().map(Note::from).collect();
         let annex = annex.map(rows::segment).transpose()?.map(|segment| Annex { segment, seen_bytes });
-        let batch = Self { number, synced, notes, annex, blobs_hash, checkpoint };
+        let batch = Self { number, synced, notes, annex, blobs_hash, checkpoint, seeds: seeds.unwrap_or_default() };
         Ok(Some((batch, (PREFIX_BYTES + body.len()) as u64)))
     }
 }

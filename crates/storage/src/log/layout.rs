@@ -10,6 +10,7 @@ use crate::{
     space::{self, Space, Target},
 };
 use bytes::Bytes;
+use oncekv_types::Value;
 
 /// Beside more blobs than this many times its length, a header's write and sync matter little, and its hole would be
 /// too small a part of the segment to be used again soon.
@@ -33,10 +34,12 @@ impl Log {
         jobs: &mut Jobs,
     ) -> Laid {
         let blobs = Vec::from_iter(queued.iter().filter_map(|queued| queued.unplaced.clone()));
-        let wanted = self.header_beside(&blobs, riders.iter().chain(queued.iter().map(Queued::note)), space);
+        let seeds = header::seeds(&blobs);
+        let notes = riders.iter().chain(queued.iter().map(Queued::note));
+        let wanted = self.header_beside(&blobs, notes, header::seeds_bytes(&seeds), space);
         let granted = wanted.filter(|&bytes| space.next_in_one_piece(bytes).is_some_and(|id| self.annexes.has(id)));
 
-        let sizes = Vec::from_iter(granted.into_iter().chain(blobs.iter().map(|blob| blob.len() as u32)));
+        let sizes = Vec::from_iter(granted.into_iter().chain(blobs.iter().map(|blob| blob.size_bytes() as u32)));
         let extents = space.place(&sizes, Target::Holes);
         let (of_header, of_blobs) = extents.split_at(sizes.len() - blobs.len());
         let mut places = of_blobs.iter().map(|extents| Place(Site::Extents(extents.clone())));
@@ -46,7 +49,7 @@ impl Log {
         let annex = to_name.and_then(|id| self.annexes.name(id, space.segments()[id].size, jobs));
         let blobs_hash = (!blobs.is_empty()).then_some(header::NO_HASH_YET);
         let (synced, checkpoint) = (self.journal.synced().batch, Some(self.journal.checkpoint()));
-        let batch = Batch { number, synced, notes, annex, blobs_hash, checkpoint };
+        let batch = Batch { number, synced, notes, annex, blobs_hash, checkpoint, seeds };
 
         let encoded = batch.encode(self.journal.salt());
         let header_bytes = encoded.len() as u64;
@@ -59,7 +62,7 @@ impl Log {
             bytes.resize(taken.len_bytes as usize, 0);
             Bytes::from(bytes)
         });
-        let mut runs = space::runs(padded.iter().chain(&blobs).zip(&extents));
+        let mut runs = space::runs(padded.iter().chain(blobs.iter().map(Value::bytes)).zip(&extents));
         let segment_bytes = runs.iter().map(|run| run.region.len_bytes).sum::<u64>();
         let taken_bytes = granted.map_or(0, u64::from);
         self.annexes.on_header(taken_bytes);
@@ -78,13 +81,13 @@ impl Log {
     }
 
     /// The whole blocks that the header of these notes would take beside their blobs, if it had better lie there.
-    fn header_beside<'a>(&self, blobs: &[Bytes], notes: impl Iterator<Item = &'a Note>, space: &Space) -> Option<u32> {
+    fn header_beside<'a>(&self, blobs: &[Value], notes: impl Iterator<Item = &'a Note>, seeds_bytes: u64, space: &Space) -> Option<u32> {
         if blobs.is_empty() {
             return None;
         }
-        let len_bytes = header::len_bytes(notes, blobs.len() as u64);
+        let len_bytes = header::len_bytes(notes, blobs.len() as u64) + seeds_bytes;
         let blocks_bytes = len_bytes.next_multiple_of(BLOCK_BYTES);
-        let blob_bytes: u64 = blobs.iter().map(|blob| (blob.len() as u64).next_multiple_of(BLOCK_BYTES)).sum();
+        let blob_bytes: u64 = blobs.iter().map(|blob| blob.size_bytes().next_multiple_of(BLOCK_BYTES)).sum();
         let pays = len_bytes > self.settings.annex_above_bytes && blob_bytes <= MOST_BLOBS_PER_HEADER * blocks_bytes;
         // Blobs were promised their room, and a header was not.
         let has_room = self.queued_bytes() + blob_bytes + blocks_bytes <= space.ready_bytes();

@@ -88,7 +88,7 @@ impl Mark {
         }
         (self.batch, self.next_at, self.running) = (log.journal().synced().batch, now + EVERY, Some(log.synced()));
         let mark =
-            Batch { number: 0, synced: self.batch, notes: Vec::new(), annex: None, blobs_hash: None, checkpoint: None };
+            Batch { number: 0, synced: self.batch, ..Batch::default() };
         let run = Run { region: blocks()[self.written % 2], parts: vec![(0, mark.encode(log.journal().salt()))] };
         jobs.start(Job::Write(vec![run]), Task::Mark);
     }

@@ -26,7 +26,7 @@ pub struct Queued {
     note: Note,
     pub keys: Few<Key>,
     /// A blob that still needs its blocks.
-    pub unplaced: Option<Bytes>,
+    pub unplaced: Option<Value>,
 }
 
 impl Queued {
@@ -35,7 +35,7 @@ impl Queued {
     }
 
     fn disk_bytes(&self) -> u64 {
-        self.unplaced.as_ref().map_or(0, |blob| (blob.len() as u64).next_multiple_of(BLOCK_BYTES))
+        self.unplaced.as_ref().map_or(0, |blob| blob.size_bytes().next_multiple_of(BLOCK_BYTES))
     }
 
     /// Takes the next of `places`, if it needs one.
@@ -89,7 +89,7 @@ impl Queue {
             let place = match self.settings.bytes_on_disk(value.fingerprint()) {
                 0 => Place::inline(value.bytes().clone()),
                 _ => {
-                    unplaced = Some(value.bytes().clone());
+                    unplaced = Some(value.clone());
                     Place::default()
                 }
             };
@@ -117,6 +117,7 @@ impl Queue {
             value_bytes += queued.disk_bytes();
             // At worst, each block is an extent of its own.
             header_bytes += header::most_bytes(&queued.note) + queued.disk_bytes() / BLOCK_BYTES * header::EXTENT_BYTES;
+            header_bytes += if queued.unplaced.is_some() { header::SEED_BYTES } else { 0 };
             fits && header_bytes < most_header_bytes
         });
         let batch = Vec::from_iter(self.records.drain(..fitting.count().max(1)));

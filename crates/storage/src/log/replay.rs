@@ -15,7 +15,7 @@ use crate::{
 };
 use bytes::Bytes;
 use itertools::Itertools;
-use oncekv_types::Value;
+use oncekv_types::BlobHash;
 use std::collections::BTreeMap;
 
 /// How much of an annex is in memory at a time.
@@ -179,7 +179,10 @@ fn sync_values(disk: &dyn Disk, batch: &Batch, salt: u64) -> Result<bool> {
         let Some(blob) = pieces.and_then(|pieces| read::assemble(pieces, value.fingerprint)) else { return Ok(false) };
         blobs.push(blob);
     }
-    if batch.blobs_hash.is_some_and(|hash| hash != hash_blobs(salt, blobs.iter().map(Value::bytes))) {
+    for (blob, seed) in blobs.iter_mut().zip(&batch.seeds) {
+        blob.set_hash(seed.map(|seed| BlobHash::of(seed, blob.bytes())));
+    }
+    if batch.blobs_hash.is_some_and(|hash| hash != hash_blobs(salt, &blobs)) {
         return Ok(false);
     }
     let only_sync = |file| Run { region: Region { file, offset_bytes: 0, len_bytes: 0 }, parts: Vec::new() };

@@ -5,6 +5,7 @@ use crate::{
     format::header,
 };
 use bytes::Bytes;
+use oncekv_types::Value;
 
 /// A batch's writes, whose header has yet to get the hash of its blobs.
 #[derive(Clone, Debug)]
@@ -14,7 +15,7 @@ pub struct Unhashed {
     pub(super) header: Bytes,
     pub(super) bytes_after_hash: usize,
     pub(super) salt: u64,
-    pub(super) blobs: Vec<Bytes>,
+    pub(super) blobs: Vec<Value>,
 }
 
 impl Job {

@@ -4,7 +4,7 @@ use super::{Extent, Located, Place, Slot};
 use crate::disk::SegmentId;
 use bytes::Bytes;
 use oncekv_types::{Epoch, Fingerprint, Key, LogIndex, Position, RangeId, Version};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, num::NonZeroU64};
 
 /// An entry's blob.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,7 +85,7 @@ impl Note {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
     pub number: u64,
     /// The last batch known to be synced when this one was made. A fault at or before it is damage, not a torn end.
@@ -98,6 +98,8 @@ pub struct Batch {
     /// The last checkpoint that was durable when it was made. It may use blocks that this one freed, so it can't follow an
     /// earlier one. Releases up to 0.4.0 don't say.
     pub checkpoint: Option<u64>,
+    /// For each blob that has blocks, the seed of the hash that it came with. Empty if none came with one. Format 7.
+    pub seeds: Vec<Option<NonZeroU64>>,
 }
 
 /// A point between two batches. Offsets count on past the journal's end, and wrap only when they are used.

@@ -7,7 +7,8 @@ use oncekv_storage::{
     disk::{Disk, DiskError, FileId, Job, SegmentId, SegmentKind},
     import::Import,
 };
-use oncekv_types::{Epoch, Form, Item, Value, Version, checksum};
+use oncekv_types::{BlobHash, Epoch, Form, Item, Value, Version, checksum};
+use std::num::NonZeroU64;
 
 fn assert_refused_untouched(rig: &mut Rig) {
     let before = rig.disk.image().clone();
@@ -89,14 +90,15 @@ fn a_journal_grows_only_at_a_start_that_has_room_for_it() {
 
 #[test]
 fn a_torn_batch_is_dropped_though_its_blocks_hold_other_bytes_with_the_same_checksum() {
-    for is_torn in [true, false] {
+    for (is_torn, seed) in [(true, 0), (false, 0), (true, 0x5eed), (false, 0x5eed)] {
         let mut rig = Rig::new(Settings::new(64 * MIB));
         // All values of one size that end with their own checksum have the same one.
-        let [new, dead] = [(); 2].map(|()| {
+        let [mut new, dead] = [(); 2].map(|()| {
             let body = rig.value(8184);
             Value::new([body.bytes(), &checksum(body.bytes()).to_le_bytes()[..]].concat().into())
         });
         assert_eq!(new.fingerprint(), dead.fingerprint());
+        new.set_hash(NonZeroU64::new(seed).map(|seed| BlobHash::of(seed, new.bytes())));
         assert!(rig.put_all(vec![(key(0), new.clone(), Form::Plain)]));
         if is_torn {
             let mut image = rig.disk.image();

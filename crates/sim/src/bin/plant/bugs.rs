@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 84] = [
+pub const BUGS: [Bug; 85] = [
     Bug {
         name: "unsynced-leader-counts-itself",
         edit: (
@@ -249,6 +249,14 @@ pub const BUGS: [Bug; 84] = [
             "crates/storage/src/log/replay.rs",
             "batch.number > synced && !sync_values(disk, &batch, last.salt)?",
             "batch.number > synced && still_needed.is_empty() && !sync_values(disk, &batch, last.salt)?",
+        ),
+    },
+    Bug {
+        name: "replay-with-the-wrong-seed",
+        edit: (
+            "crates/storage/src/log/replay.rs",
+            "zip(&batch.seeds)",
+            "zip(batch.seeds.iter().rev())",
         ),
     },
     Bug {
