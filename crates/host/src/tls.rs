@@ -72,7 +72,8 @@ impl Certificates {
     /// For the HTTP and S3 listeners. `None` if they speak plain HTTP.
     pub fn for_clients(self: &Arc<Self>) -> Option<Arc<ServerConfig>> {
         let versions = ServerConfig::builder_with_provider(ring()).with_safe_default_protocol_versions();
-        let server = versions.expect("ring has them").with_no_client_auth().with_cert_resolver(self.clone());
+        let mut server = versions.expect("ring has them").with_no_client_auth().with_cert_resolver(self.clone());
+        server.ignore_client_order = true;
         self.config.wants_client_tls().then(|| Arc::new(server))
     }
 
@@ -216,7 +217,14 @@ impl PeerTls {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]
 fn ring() -> Arc<CryptoProvider> {
-    rustls::crypto::ring::default_provider().into()
+    let mut provider = rustls::crypto::ring::default_provider();
+    // AES-128 goes first. It is as strong as the key exchange, and has ten rounds for fourteen.
+    let is_aes_128 = |suite| {
+        use rustls::CipherSuite::*;
+        [TLS13_AES_128_GCM_SHA256, TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256].contains(&suite)
+    };
+    provider.cipher_suites.sort_by_key(|suite| !is_aes_128(suite.suite()));
+    provider.into()
 }
 
 fn roots(authorities: &[CertificateDer<'static>]) -> Result<Arc<RootCertStore>> {
