@@ -4,6 +4,7 @@ use super::{
     HELLO_TIMEOUT, Peers, frame,
     hello::{self, Card, Purpose, Refusal, Reply, Standing, Welcome},
     progress::Tally,
+    reader::Reader,
     socket,
 };
 use crate::inbox::Inbox;
@@ -13,7 +14,7 @@ use oncekv_types::{NodeId, NodeInfo};
 use oncekv_wire::Lane;
 use std::{convert::Infallible, future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, BufReader},
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::Semaphore,
     task::JoinSet,
@@ -21,7 +22,6 @@ use tokio::{
 };
 use tokio_util::{io::InspectReader, sync::CancellationToken};
 
-/// Small, so that most of a large value is read straight into its own memory.
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// Many small values come at once on this lane.
 const LOG_BUFFER_BYTES: usize = 64 << 10;
@@ -147,7 +147,7 @@ impl Receiver<'_> {
         let ((lane, reports), tally) = (tokio::io::split(stream), Tally::default());
         let lane = InspectReader::new(lane, |bytes| tally.note_bytes(bytes.len()));
         let buffer_bytes = if self.lane == Lane::Log { LOG_BUFFER_BYTES } else { READ_BUFFER_BYTES };
-        let mut receive = pin!(self.receive(BufReader::with_capacity(buffer_bytes, lane), &tally));
+        let mut receive = pin!(self.receive(Reader::new(lane, buffer_bytes), &tally));
         // The node is woken once the lane has run dry, so that what was sent together shares a turn.
         let receive = poll_fn(|context| {
             let polled = receive.as_mut().poll(context);
@@ -161,7 +161,7 @@ impl Receiver<'_> {
         }
     }
 
-    async fn receive(&self, mut stream: BufReader<impl AsyncRead + Unpin>, tally: &Tally) -> Result<Infallible> {
+    async fn receive(&self, mut stream: Reader<impl AsyncRead + Unpin>, tally: &Tally) -> Result<Infallible> {
         loop {
             let Some(head) = frame::read_head(&mut stream).await? else {
                 tally.note_frame();

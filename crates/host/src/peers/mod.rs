@@ -11,6 +11,7 @@ mod loss;
 mod names;
 mod outbound;
 mod progress;
+mod reader;
 mod socket;
 
 pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1, may_run_old_format};
