@@ -14,6 +14,7 @@ mod huge_pages;
 
 use crate::{Config, inbox::Inbox, threads};
 use free_pages::FreePages;
+pub use huge_pages::pool;
 use oncekv_node::{Event, TICK};
 use oncekv_types::pool::Pool;
 use procfs::process::Process;
@@ -56,7 +57,7 @@ fn is_ours_to_divide(config: &Config, bases_bytes: u64) -> bool {
 pub fn divide(config: &Config, bases_bytes: u64, inbox: Inbox, is_short: watch::Sender<bool>) -> io::Result<DropGuard> {
     let stop = CancellationToken::new();
     let guard = stop.clone().drop_guard();
-    let (pool, is_ours) = (huge_pages::pool(), is_ours_to_divide(config, bases_bytes));
+    let (pool, is_ours) = (pool(), is_ours_to_divide(config, bases_bytes));
     threads::spawn("memory", move || {
         if is_ours {
             watch_over(bases_bytes, pool, &inbox, &is_short, &stop);

@@ -1,7 +1,7 @@
 //! Messages on a stream: a sealed head, then the values that it names. Values are never copied on the way out, and
 //! each one that comes in gets an allocation of its own.
 
-use super::progress::Gauge;
+use super::{lending::Lending, progress::Gauge, socket::Writer};
 use crate::seal::{self, PREFIX_BYTES};
 use anyhow::{Result, ensure};
 use bytes::{BufMut, Bytes};
@@ -41,24 +41,44 @@ impl Batch {
         self.frames += 1;
     }
 
+    /// Lends its values' pages, if that pays. Leaves it empty.
+    pub async fn send(&mut self, lane: &mut Writer, gauge: &Gauge) -> io::Result<()> {
+        if let Writer::Left(tcp) = lane
+            && let Some(lending) = Lending::of(self.pieces(), gauge)
+        {
+            let frames = self.clear();
+            return lending.write(tcp.as_ref(), frames, gauge).await;
+        }
+        self.write(lane, gauge).await
+    }
+
     /// Leaves it empty.
     pub async fn write(&mut self, stream: &mut (impl AsyncWrite + Unpin), gauge: &Gauge) -> io::Result<()> {
-        let (mut pieces, mut start) = (Vec::with_capacity(2 * self.values.len() + 1), 0);
-        for (end, value) in &self.values {
-            pieces.extend([&self.heads[start..*end], value].map(IoSlice::new));
-            start = *end;
-        }
-        pieces.push(IoSlice::new(&self.heads[start..]));
-        pieces.retain(|piece| !piece.is_empty());
-        write_all(stream, pieces, std::mem::take(&mut self.frames), gauge).await?;
+        let mut slices = Vec::with_capacity(2 * self.values.len() + 1);
+        slices.extend(self.pieces().map(|(bytes, _)| IoSlice::new(bytes)).filter(|slice| !slice.is_empty()));
+        write_all(stream, slices, self.frames, gauge).await?;
+        self.clear();
+        Ok(())
+    }
+
+    /// Its bytes in order, each with the value that they are, if any.
+    fn pieces(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> + Clone {
+        let start = |at: usize| self.values[..at].last().map_or(0, |(end, _)| *end);
+        let values = self.values.iter().enumerate();
+        let pairs = values.flat_map(move |(at, (end, value))| [(&self.heads[start(at)..*end], None), (value, Some(value))]);
+        pairs.chain([(&self.heads[start(self.values.len())..], None)])
+    }
+
+    /// Returns how many frames it had.
+    fn clear(&mut self) -> u64 {
         self.values.clear();
         self.heads.clear();
         self.heads.shrink_to(KEPT_BYTES);
-        Ok(())
+        std::mem::take(&mut self.frames)
     }
 }
 
-async fn write_all(
+pub async fn write_all(
     stream: &mut (impl AsyncWrite + Unpin),
     mut pieces: Vec<IoSlice<'_>>,
     frames: u64,

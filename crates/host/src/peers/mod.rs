@@ -7,6 +7,7 @@ mod frame;
 mod hello;
 mod inbound;
 mod kinship;
+mod lending;
 mod loss;
 mod names;
 mod outbound;

@@ -243,7 +243,7 @@ impl Session<'_> {
         let (stream, _) = dialled.inspect_err(|_| self.loss.lock().note_failed_call())?;
         // A greeting takes two round trips at least.
         let gauge = Arc::new(Gauge::new(queue.lane, began.elapsed() / 2));
-        let (socket, (reports, mut lane)) = (stream.as_raw_fd(), tokio::io::split(stream));
+        let (socket, (reports, mut lane)) = (socket::handle(&stream), socket::split(stream));
         let mut watch = pin!(gauge.watch(reports));
         if is_control {
             let began = Instant::now();
@@ -298,7 +298,7 @@ async fn try_large_frame(lane: &mut (impl AsyncWrite + Unpin), gauge: &Gauge) ->
 async fn send_all(
     mut next: Option<Parcel>,
     queue: Arc<Queue>,
-    mut lane: impl AsyncWrite + Unpin,
+    mut lane: socket::Writer,
     gauge: Arc<Gauge>,
 ) -> io::Result<()> {
     let mut batch = Batch::default();
@@ -310,7 +310,7 @@ async fn send_all(
             messages.into_iter().for_each(|message| batch.push(&message));
             places.absorb(place);
         }
-        batch.write(&mut lane, &gauge).await?;
+        batch.send(&mut lane, &gauge).await?;
         queue.batches.fetch_add(1, Relaxed);
     }
     lane.shutdown().await

@@ -4,10 +4,10 @@
 //! written is neither read nor held back on purpose. That sees through proxies, and needs no help from TCP.
 //! See `journal/peer-links.md`.
 
-use super::frame;
+use super::{frame, lending::Loans};
 use crate::seal;
 use anyhow::{Result, ensure};
-use futures_util::poll;
+use futures_util::{future::{Either, select}, poll};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use oncekv_wire::Lane;
@@ -22,6 +22,8 @@ use tokio::{
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 /// This lane has no window, and is never idle.
 const CONTROL_REPORT_EVERY: Duration = Duration::from_secs(1);
+/// A fast lane also reports after this much, so that its sender soon has its pages back.
+const EARLY_REPORT_BYTES: u64 = 4 << 20;
 const MAX_REPORT_BYTES: usize = 256;
 /// A lane is stuck after so many looks with no progress. Looks are counted, so that a pause of this process is only one.
 const STUCK_AFTER_LOOKS: u32 = 7;
@@ -39,6 +41,9 @@ struct Report {
     /// Since the last report, the receiver has left the lane unread for reasons of its own.
     #[n(2)]
     was_held: bool,
+    /// It comes between two regular ones, and only repays loans.
+    #[cbor(n(3), default, skip_if = "format::is_default")]
+    is_early: bool,
 }
 
 /// The receiver's end.
@@ -48,11 +53,21 @@ pub struct Tally {
     next: Mutex<(Report, bool)>,
     changed: Notify,
     is_awaited: Notify,
+    reports_early: bool,
+    has_read_much: Notify,
 }
 
 impl Tally {
+    pub fn new(reports_early: bool) -> Self {
+        Self { reports_early, ..Self::default() }
+    }
+
     pub fn note_bytes(&self, bytes: usize) {
-        self.next.lock().0.read_bytes += bytes as u64;
+        let read_bytes = &mut self.next.lock().0.read_bytes;
+        if self.reports_early && *read_bytes % EARLY_REPORT_BYTES + bytes as u64 >= EARLY_REPORT_BYTES {
+            self.has_read_much.notify_one();
+        }
+        *read_bytes += bytes as u64;
         self.changed.notify_one();
     }
 
@@ -86,17 +101,25 @@ impl Tally {
         let pause = if lane == Lane::Control { CONTROL_REPORT_EVERY } else { REPORT_EVERY };
         loop {
             self.changed.notified().await;
-            let _is_due = timeout(pause, self.is_awaited.notified()).await;
+            let mut due = pin!(timeout(pause, self.is_awaited.notified()));
+            while let Either::Right(_) = select(&mut due, pin!(self.has_read_much.notified())).await {
+                let read_bytes = self.next.lock().0.read_bytes;
+                send(&mut stream, Report { read_bytes, is_early: true, ..Report::default() }).await;
+            }
             let report = {
                 let (report, is_held) = &mut *self.next.lock();
                 is_held.then(|| self.changed.notify_one());
                 Report { was_held: std::mem::replace(&mut report.was_held, *is_held), ..*report }
             };
-            if stream.write_all(&seal::seal(&report)).await.and(stream.flush().await).is_err() {
-                // The reader will find out too, after the messages that have come.
-                return std::future::pending().await;
-            }
+            send(&mut stream, report).await;
         }
+    }
+}
+
+async fn send(stream: &mut (impl AsyncWrite + Unpin), report: Report) {
+    if stream.write_all(&seal::seal(&report)).await.and(stream.flush().await).is_err() {
+        // The reader will find out too, after the messages that have come.
+        std::future::pending().await
     }
 }
 
@@ -118,6 +141,8 @@ struct Flight {
     good_reports: u64,
     /// `None` on the control lane.
     window: Option<Window>,
+    /// Each with how much must have been read for it to be repaid.
+    loans: VecDeque<(u64, Loans)>,
 }
 
 /// The totals just after one write.
@@ -156,6 +181,12 @@ impl Window {
 
 impl Flight {
     fn on_report(&mut self, report: Report, now: Instant) -> Result<()> {
+        while let Some((_, loans)) = self.loans.pop_front_if(|(end_bytes, _)| *end_bytes <= report.read_bytes) {
+            loans.repay();
+        }
+        if report.is_early {
+            return Ok(());
+        }
         let mut due_frames = 0;
         while let Some(read) = self.unread.pop_front_if(|written| written.bytes <= report.read_bytes) {
             due_frames = read.frames;
@@ -185,7 +216,7 @@ impl Gauge {
         };
         let window = (lane != Lane::Control).then_some(window);
         let flight =
-            Flight { unread: VecDeque::new(), written_bytes: 0, frames: 0, read_bytes: 0, good_reports: 0, window };
+            Flight { unread: VecDeque::new(), written_bytes: 0, frames: 0, read_bytes: 0, good_reports: 0, window, loans: VecDeque::new() };
         Self { flight: flight.into(), wrote: Notify::new(), reported: Notify::new() }
     }
 
@@ -210,6 +241,15 @@ impl Gauge {
             flight.unread.push_back(Written { bytes: flight.written_bytes, frames: flight.frames, at: Instant::now() });
         });
         self.wrote.notify_one();
+    }
+
+    /// For the very bytes that will be written next.
+    pub fn note_loans(&self, loans: Loans) {
+        self.with(|flight| flight.loans.push_back((flight.written_bytes + loans.bytes() as u64, loans)));
+    }
+
+    pub fn lent_bytes(&self) -> usize {
+        self.with(|flight| flight.loans.iter().map(|(_, loans)| loans.bytes()).sum())
     }
 
     pub fn has_unread(&self) -> bool {

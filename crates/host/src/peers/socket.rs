@@ -16,10 +16,12 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, BufReader},
-    net::TcpStream,
+    io::{AsyncRead, AsyncWrite, BufReader, WriteHalf},
+    net::{TcpStream, tcp::OwnedWriteHalf},
     time::{sleep, timeout},
 };
+use tokio_rustls::client::TlsStream;
+use tokio_util::either::Either;
 
 /// The kernel waits a second before it tries again, so further attempts begin beside the first, this far apart.
 const ATTEMPT_PAUSE: Duration = Duration::from_millis(250);
@@ -33,10 +35,29 @@ const TLS_READ_BYTES: usize = 64 << 10;
 pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
 
-pub trait Connection: Duplex + AsRawFd {}
-impl<T: Duplex + AsRawFd> Connection for T {}
+/// A connection that we have made, and the half by which it is written.
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type Writer = Either<OwnedWriteHalf, WriteHalf<Box<TlsStream<TcpStream>>>>;
 
-pub type Stream = Box<dyn Connection>;
+pub fn split(stream: Stream) -> (impl AsyncRead + Unpin + Send, Writer) {
+    match stream {
+        Either::Left(tcp) => {
+            let (reader, writer) = tcp.into_split();
+            (Either::Left(reader), Either::Left(writer))
+        }
+        Either::Right(tls) => {
+            let (reader, writer) = tokio::io::split(tls);
+            (Either::Right(reader), Either::Right(writer))
+        }
+    }
+}
+
+pub fn handle(stream: &Stream) -> RawFd {
+    match stream {
+        Either::Left(tcp) => tcp.as_raw_fd(),
+        Either::Right(tls) => tls.as_raw_fd(),
+    }
+}
 
 /// `candidates` are what the address resolves to.
 pub async fn connect(
@@ -51,8 +72,11 @@ pub async fn connect(
         watch(&tcp, CONTROL_SILENCE)?;
     }
     Ok(match tls.and_then(Certificates::for_peers) {
-        Some(tls) => Box::new(tls.connector.connect(address.host().to_owned().try_into()?, tcp).await.context("TLS")?),
-        None => Box::new(tcp),
+        Some(tls) => {
+            let name = address.host().to_owned().try_into()?;
+            Either::Right(Box::new(tls.connector.connect(name, tcp).await.context("TLS")?))
+        }
+        None => Either::Left(tcp),
     })
 }
 
