@@ -221,7 +221,8 @@ fn ring() -> Arc<CryptoProvider> {
     // AES-128 goes first. It is as strong as the key exchange, and has ten rounds for fourteen.
     let is_aes_128 = |suite| {
         use rustls::CipherSuite::*;
-        [TLS13_AES_128_GCM_SHA256, TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256].contains(&suite)
+        [TLS13_AES_128_GCM_SHA256, TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256]
+            .contains(&suite)
     };
     provider.cipher_suites.sort_by_key(|suite| !is_aes_128(suite.suite()));
     provider.into()

@@ -294,7 +294,9 @@ impl Request {
         use oncekv_types::{Action, Change};
         let (single, operations) = match self {
             Self::Write(Write { change: Change::Put { value, .. }, .. }) => (Some(value), &mut [][..]),
-            Self::Write(Write { change: Change::Batch(batch), .. }) | Self::Batch(batch) => (None, &mut batch.operations[..]),
+            Self::Write(Write { change: Change::Batch(batch), .. }) | Self::Batch(batch) => {
+                (None, &mut batch.operations[..])
+            }
             _ => (None, &mut [][..]),
         };
         single.into_iter().chain(operations.iter_mut().filter_map(|operation| match &mut operation.action {

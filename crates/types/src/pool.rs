@@ -106,7 +106,9 @@ impl Pool {
             let (mut state, addresses) = (self.state(), start..start + HUGE_PAGE_BYTES);
             state.uses[page] = match state.uses[page] {
                 // SAFETY: no one has a hole, and no one can take it while the lock is held.
-                Use::Earlier if state.holes.has(&addresses) && (self.discard)(unsafe { memory(&addresses) }) => Use::None,
+                Use::Earlier if state.holes.has(&addresses) && (self.discard)(unsafe { memory(&addresses) }) => {
+                    Use::None
+                }
                 Use::Recent => Use::Earlier,
                 same => same,
             };

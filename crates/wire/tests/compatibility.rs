@@ -151,3 +151,21 @@ fn variants_of_a_later_release_are_refused_even_where_the_field_is_optional() {
         assert!(error.contains("unknown enum variant 99"), "{packet:?} gave: {error}");
     }
 }
+
+#[test]
+fn hashes_follow_a_message_where_release_0_6_0_does_not_look() {
+    use oncekv_types::{BlobHash, Value};
+    let message = |hash| {
+        let [mut first, second] = ["one", "two"].map(|text| Value::new(text.into()));
+        first.set_hash(hash);
+        Message::Return { id: Unique::default(), result: Ok(Reply::Values(vec![Some(first), Some(second)])) }
+    };
+    let hash = BlobHash { seed: 0x5eed.try_into().unwrap(), hash: 7 };
+    let ((plain, _), (head, values)) = (message(None).encode(), message(Some(hash)).encode());
+    assert_eq!(head.strip_prefix(&plain[..]), Some(&[0x82, 0x82, 0x19, 0x5e, 0xed, 0x07, 0xf6][..]));
+
+    let read = Partial::decode(&head).unwrap().finish(values).unwrap();
+    assert_eq!(Vec::from_iter(read.values().iter().map(|value| value.hash())), [Some(hash), None]);
+    let one_too_few = [&plain[..], &[0x81, 0xf6]].concat();
+    assert_eq!(Partial::decode(&one_too_few).unwrap_err(), WireError::Damaged);
+}

@@ -242,8 +242,11 @@ mod tests {
         let file = tempfile::tempfile().unwrap();
         file.set_len(10).unwrap();
         let mut buffers = [5, 10, 11].map(|len_bytes| (len_bytes, ValueBuffer::aligned(len_bytes)));
-        let mut reads = buffers.each_mut().map(|(len_bytes, into)| {
-            Operation::Read { file: &file, offset_bytes: 0, len_bytes: *len_bytes, into }
+        let mut reads = buffers.each_mut().map(|(len_bytes, into)| Operation::Read {
+            file: &file,
+            offset_bytes: 0,
+            len_bytes: *len_bytes,
+            into,
         });
         assert_eq!(Vec::from_iter(run(&mut reads).iter().map(Result::is_ok)), [true, true, false]);
         assert_eq!(buffers.map(|(_, buffer)| buffer.as_ref().len()), [5, 10, 0]);

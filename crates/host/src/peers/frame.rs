@@ -65,7 +65,8 @@ impl Batch {
     fn pieces(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> + Clone {
         let start = |at: usize| self.values[..at].last().map_or(0, |(end, _)| *end);
         let values = self.values.iter().enumerate();
-        let pairs = values.flat_map(move |(at, (end, value))| [(&self.heads[start(at)..*end], None), (value, Some(value))]);
+        let pairs =
+            values.flat_map(move |(at, (end, value))| [(&self.heads[start(at)..*end], None), (value, Some(value))]);
         pairs.chain([(&self.heads[start(self.values.len())..], None)])
     }
 

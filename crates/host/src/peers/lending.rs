@@ -85,7 +85,8 @@ impl Lending {
         let empty_pipe = EMPTY_PIPES.lock().pop();
         let pipe = empty_pipe.or_else(|| Pipe::new().ok())?;
         let pieces = pieces.filter(|(bytes, _)| !bytes.is_empty());
-        let pieces = Vec::from_iter(pieces.map(|(bytes, value)| value.cloned().unwrap_or_else(|| others.split_to(bytes.len()))));
+        let pieces =
+            Vec::from_iter(pieces.map(|(bytes, value)| value.cloned().unwrap_or_else(|| others.split_to(bytes.len()))));
         let loans = Loans { loans: pieces.iter().map(Loan::of).collect::<Option<_>>()?, room };
         Some(Self { pieces, loans, pipe, _has_pipe: has_pipe })
     }
@@ -143,7 +144,11 @@ impl AsyncWrite for Lender<'_> {
         self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
-    fn poll_write_vectored(mut self: Pin<&mut Self>, cx: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         ready!(self.as_mut().poll_flush(cx))?;
         // SAFETY: these are loans.
         self.piped_bytes = unsafe { self.pipe.lend(slices) }?;

@@ -7,7 +7,10 @@
 use super::{frame, lending::Loans};
 use crate::seal;
 use anyhow::{Result, ensure};
-use futures_util::{future::{Either, select}, poll};
+use futures_util::{
+    future::{Either, select},
+    poll,
+};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use oncekv_wire::Lane;
@@ -215,8 +218,15 @@ impl Gauge {
             was_late: false,
         };
         let window = (lane != Lane::Control).then_some(window);
-        let flight =
-            Flight { unread: VecDeque::new(), written_bytes: 0, frames: 0, read_bytes: 0, good_reports: 0, window, loans: VecDeque::new() };
+        let flight = Flight {
+            unread: VecDeque::new(),
+            written_bytes: 0,
+            frames: 0,
+            read_bytes: 0,
+            good_reports: 0,
+            window,
+            loans: VecDeque::new(),
+        };
         Self { flight: flight.into(), wrote: Notify::new(), reported: Notify::new() }
     }
 

@@ -49,7 +49,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Reader<S> {
             self.ahead_bytes = LEAST_AHEAD_BYTES;
         }
         if self.unread.is_empty() && into.remaining() >= self.ahead_bytes {
-            return Pin::new(&mut self.stream).poll_read(cx, into);
+            ready!(Pin::new(&mut self.stream).poll_read(cx, into))?;
+            self.ahead_bytes = self.buffer.len().min(2 * self.ahead_bytes);
+            return Poll::Ready(Ok(()));
         }
         let unread = ready!(self.as_mut().poll_fill_buf(cx))?;
         let bytes = unread.len().min(into.remaining());
@@ -78,7 +80,7 @@ mod tests {
             }
             most_bytes
         };
-        assert!(most_ahead(&[150_000, 200, 40_000, 200, 150_000]).await < LEAST_AHEAD_BYTES);
+        assert!(most_ahead(&[150_000, 200, 40_000, 200, 150_000]).await < 2 * LEAST_AHEAD_BYTES);
         assert!(most_ahead(&[3000; 50]).await > 60_000);
         assert!(sent.starts_with(&received));
     }

@@ -69,7 +69,8 @@ mod tests {
     #[test]
     fn it_passes_its_usual_size_only_while_the_disk_keeps_up() {
         let window = &mut Window::default();
-        for (bytes_per_s, bytes) in [(3e9, 4 * USUAL_BYTES), (1e9, 20_000_000), (300e6, USUAL_BYTES), (1e9, 20_000_000)] {
+        for (bytes_per_s, bytes) in [(3e9, 4 * USUAL_BYTES), (1e9, 20_000_000), (300e6, USUAL_BYTES), (1e9, 20_000_000)]
+        {
             assert!(fill(window, bytes_per_s).0.abs_diff(bytes) < 10, "at {bytes_per_s} bytes a second");
         }
         window.on_batch(USUAL_BYTES, 2 * MOMENT, USUAL_BYTES);

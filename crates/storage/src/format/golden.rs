@@ -100,7 +100,8 @@ fn records_keep_their_bytes() {
         Note::Ballot { range: RangeId(3), ballot: Bytes::from_static(b"vote") },
         Note::Entry { range: RangeId(4), commit: LogIndex(5), entry: entries().remove(1) },
     ];
-    let batch = Batch { number: 7, synced: 6, notes, annex: None, blobs_hash: None, checkpoint: None, seeds: Vec::new() };
+    let batch =
+        Batch { number: 7, synced: 6, notes, annex: None, blobs_hash: None, checkpoint: None, seeds: Vec::new() };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
 
@@ -137,8 +138,15 @@ fn headers_and_checkpoints_say_how_long_an_annex_was() {
 
 fn with_annex(seen_bytes: Option<u32>) -> String {
     let annex = crate::model::Annex { segment: SORTED, seen_bytes };
-    let batch =
-        Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(annex), blobs_hash: None, checkpoint: None, seeds: Vec::new() };
+    let batch = Batch {
+        number: 7,
+        synced: 6,
+        notes: Vec::new(),
+        annex: Some(annex),
+        blobs_hash: None,
+        checkpoint: None,
+        seeds: Vec::new(),
+    };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     let checkpoint = Checkpoint { annexes: vec![annex], ..checkpoint() };
@@ -148,8 +156,10 @@ fn with_annex(seen_bytes: Option<u32>) -> String {
 
 #[test]
 fn a_header_keeps_the_hash_of_its_blobs() {
-    let blobs_hash = Some(super::header::hash_blobs(0x5a17, &[vec![1; 3000].into(), "blob".into()].map(oncekv_types::Value::new)));
-    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash, checkpoint: None, seeds: Vec::new() };
+    let blobs_hash =
+        Some(super::header::hash_blobs(0x5a17, &[vec![1; 3000].into(), "blob".into()].map(oncekv_types::Value::new)));
+    let batch =
+        Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash, checkpoint: None, seeds: Vec::new() };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     insta::assert_snapshot!(line("header", &header));
@@ -169,7 +179,15 @@ fn a_header_keeps_the_seeds_of_the_hashes_that_its_blobs_came_with() {
 
 #[test]
 fn a_header_names_the_checkpoint_that_it_follows() {
-    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash: None, checkpoint: Some(3), seeds: Vec::new() };
+    let batch = Batch {
+        number: 7,
+        synced: 6,
+        notes: Vec::new(),
+        annex: None,
+        blobs_hash: None,
+        checkpoint: Some(3),
+        seeds: Vec::new(),
+    };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     insta::assert_snapshot!(line("header", &header));

@@ -131,7 +131,10 @@ impl Batch {
         let annex_seen_bytes = self.annex.and_then(|annex| annex.seen_bytes);
         let Self { number, synced, blobs_hash, checkpoint, .. } = *self;
         let seeds = Some(self.seeds.clone()).filter(|seeds| !seeds.is_empty());
-        encode_onto(&Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes, checkpoint, seeds }, &mut bytes);
+        encode_onto(
+            &Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes, checkpoint, seeds },
+            &mut bytes,
+        );
         let body_bytes = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..8].copy_from_slice(&salt.to_le_bytes());
         bytes[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
@@ -151,7 +154,8 @@ impl Batch {
     /// and can't be decoded is an error.
     pub fn decode(bytes: &[u8], salt: u64) -> Result<Option<(Self, u64)>> {
         let Some(body) = intact_body(bytes, salt) else { return Ok(None) };
-        let Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes: seen_bytes, checkpoint, seeds } = decode(body)?;
+        let Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes: seen_bytes, checkpoint, seeds } =
+            decode(body)?;
         let notes = notes.into_iter().map(Note::from).collect();
         let annex = annex.map(rows::segment).transpose()?.map(|segment| Annex { segment, seen_bytes });
         let batch = Self { number, synced, notes, annex, blobs_hash, checkpoint, seeds: seeds.unwrap_or_default() };

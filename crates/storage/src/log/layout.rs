@@ -81,7 +81,13 @@ impl Log {
     }
 
     /// The whole blocks that the header of these notes would take beside their blobs, if it had better lie there.
-    fn header_beside<'a>(&self, blobs: &[Value], notes: impl Iterator<Item = &'a Note>, seeds_bytes: u64, space: &Space) -> Option<u32> {
+    fn header_beside<'a>(
+        &self,
+        blobs: &[Value],
+        notes: impl Iterator<Item = &'a Note>,
+        seeds_bytes: u64,
+        space: &Space,
+    ) -> Option<u32> {
         if blobs.is_empty() {
             return None;
         }

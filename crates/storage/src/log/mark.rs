@@ -87,8 +87,7 @@ impl Mark {
             return;
         }
         (self.batch, self.next_at, self.running) = (log.journal().synced().batch, now + EVERY, Some(log.synced()));
-        let mark =
-            Batch { number: 0, synced: self.batch, ..Batch::default() };
+        let mark = Batch { number: 0, synced: self.batch, ..Batch::default() };
         let run = Run { region: blocks()[self.written % 2], parts: vec![(0, mark.encode(log.journal().salt()))] };
         jobs.start(Job::Write(vec![run]), Task::Mark);
     }

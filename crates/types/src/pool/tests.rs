@@ -31,7 +31,7 @@ fn value(pool: &'static Pool, byte: u8, len_bytes: usize) -> Bytes {
 
 #[test]
 fn values_keep_their_bytes_whatever_else_is_taken_freed_or_given_back() {
-    let (pool, mut rng, mut live) = (pool_with(4, discard), StdRng::seed_from_u64(1), Vec::new());
+    let (pool, mut rng, mut live) = (pool_with(1, discard), StdRng::seed_from_u64(1), Vec::new());
     let (mut pooled, mut on_heap) = (0, 0);
     for step in 0..3000 {
         match rng.random_range(0..20) {
@@ -96,7 +96,11 @@ fn blocks_get_new_pages_unless_each_of_their_loans_was_repaid() {
         let bytes = value(pool, 1, 3 * BLOCK);
         let (first, second) = (pool.lend(&bytes).unwrap(), pool.lend(&bytes.slice(BLOCK + 1..)).unwrap());
         first.repay();
-        if is_repaid { second.repay() } else { drop(second) }
+        if is_repaid {
+            second.repay()
+        } else {
+            drop(second)
+        }
         assert!(discarded_bytes() == 0 && bytes == vec![1; 3 * BLOCK]);
         drop(bytes);
         assert_eq!(discarded_bytes(), blocks * BLOCK);

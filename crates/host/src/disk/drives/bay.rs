@@ -8,13 +8,7 @@ use super::{
     jobs::Device,
     queue::{HUNG_TICKS, Reply},
 };
-use crate::{
-    Config,
-    disk::check_encrypted,
-    errors::if_present,
-    pool::Pool,
-    threads,
-};
+use crate::{Config, disk::check_encrypted, errors::if_present, pool::Pool, threads};
 use oncekv_storage::disk::{Absence, Drive, DriveJob, Mount, MountId, Purpose};
 use parking_lot::Mutex;
 use std::{

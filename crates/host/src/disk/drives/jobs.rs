@@ -10,14 +10,12 @@ use super::{
     folder::{DriveFolder, Space, cold_file},
     queue::Queue,
 };
-use crate::{
-    errors::{if_present, io_error, is_media_error, patiently, read_error},
-};
+use crate::errors::{if_present, io_error, is_media_error, patiently, read_error};
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, DriveJob, FileId, Label, MountId, Purpose, Region, Run};
-use parking_lot::Mutex;
 use oncekv_types::ValueBuffer;
+use parking_lot::Mutex;
 use rustix::{
     fs::{FallocateFlags, fallocate},
     io::Errno,

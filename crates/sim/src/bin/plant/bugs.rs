@@ -253,11 +253,7 @@ pub const BUGS: [Bug; 85] = [
     },
     Bug {
         name: "replay-with-the-wrong-seed",
-        edit: (
-            "crates/storage/src/log/replay.rs",
-            "zip(&batch.seeds)",
-            "zip(batch.seeds.iter().rev())",
-        ),
+        edit: ("crates/storage/src/log/replay.rs", "zip(&batch.seeds)", "zip(batch.seeds.iter().rev())"),
     },
     Bug {
         name: "vote-from-old-disk",
