@@ -3,7 +3,7 @@
 //! Each stays with one node whatever it answers, so that a node that is cut off keeps being asked.
 
 use crate::{
-    client::{BOTH, BatchPlan, Change, Client, Found, Reader, ScanPlan, Upload},
+    client::{BOTH, BatchPlan, Change, Client, Found, Reader, ScanPlan, Shared, Upload},
     text,
 };
 use oncekv_history::{Condition, Outcome, Span};
@@ -28,6 +28,8 @@ const KEYS_IN_FOLDER: usize = 16;
 const DRAFT: &str = "draft";
 /// Well inside the five minutes for which an idempotency key is remembered.
 const REPLAY_WITHIN: Duration = Duration::from_secs(120);
+/// That a shared connection breaks before any one call.
+const BREAK_ODDS: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Pace {
@@ -72,7 +74,7 @@ impl Crowd {
     }
 
     pub fn mixed_with(client: &Client, prefix: &str, pace: Pace, seed: u64, oldest: Release) -> Self {
-        let mut crowd = Self::default();
+        let (mut crowd, client) = (Self::default(), client.sharing(Shared::new(&client.access, BREAK_ODDS)));
         for id in 0..pace.clients {
             // Among each node's clients, the second is impatient and the third speaks S3.
             let (mut client, role) = (client.sibling(id), id / client.nodes() % 4);

@@ -2,7 +2,7 @@
 
 use crate::{
     Bench, Pace,
-    client::{Change, Client},
+    client::{Change, Client, Shared},
     cluster::{Shape, files, name},
     load::Crowd,
     scenarios::puts,
@@ -42,9 +42,9 @@ fn serve(client: &Client, restarts: &Restarts, first: usize, attempt: impl Fn(&C
 }
 
 fn load(trial: &Trial, restarts: &Restarts) -> Crowd {
-    let mut crowd = Crowd::default();
+    let (mut crowd, client) = (Crowd::default(), trial.client.sharing(Shared::new(&trial.client.access, 0.0)));
     for id in 0..6 {
-        let (client, restarts, mut turn) = (trial.client.sibling(id), restarts.clone(), id);
+        let (client, restarts, mut turn) = (client.sibling(id), restarts.clone(), id);
         crowd.add(move || {
             turn += 7;
             let key = format!("faults/http/doc/{:04}", turn % 48);

@@ -35,6 +35,17 @@ impl Access {
         self.authority.as_ref().map(|(_, config)| config.clone()).unwrap_or_default()
     }
 
+    /// For shared connections.
+    #[allow(deprecated, reason = "as above")]
+    pub(crate) fn connector(&self) -> Option<tokio_rustls::TlsConnector> {
+        let RootCerts::Specific(authorities) = self.authority.as_ref()?.1.root_certs() else { return None };
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(authorities.iter().map(|authority| authority.der().into()));
+        let config = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let config = config.with_safe_default_protocol_versions().expect("ring has the default versions");
+        Some(Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into())
+    }
+
     pub(crate) fn credentials(&self) -> Credentials {
         let (id, secret) = self.token.as_ref().and_then(|token| token.split_once('.')).unwrap_or(("oncekv", "oncekv"));
         Credentials::new(id, secret)

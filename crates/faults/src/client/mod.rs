@@ -9,6 +9,7 @@ mod http;
 mod reader;
 mod s3;
 mod s3_writes;
+mod shared;
 mod versions;
 
 pub use access::Access;
@@ -17,6 +18,7 @@ pub use http::ScanPlan;
 pub use reader::Reader;
 pub use s3::BUCKET;
 pub use s3_writes::Upload;
+pub use shared::Shared;
 pub use versions::Author;
 
 use crate::record::Record;
@@ -210,6 +212,7 @@ pub struct Client {
     agent: Agent,
     /// Some node has said that puts may come compressed, or as edits.
     has_codings: Arc<AtomicBool>,
+    shared: Option<Arc<Shared>>,
 }
 
 impl Client {
@@ -224,6 +227,7 @@ impl Client {
             patience: PATIENCE,
             agent,
             has_codings: Arc::default(),
+            shared: None,
         }
     }
 
@@ -238,6 +242,11 @@ impl Client {
 
     pub fn at_next(&self) -> Self {
         self.at(self.node + 1)
+    }
+
+    /// Sends most of its requests to the HTTP API on these connections, as do its siblings.
+    pub fn sharing(&self, shared: Arc<Shared>) -> Self {
+        Self { shared: Some(shared), ..self.clone() }
     }
 
     /// Hangs up on an answer that has not begun after `patience`.
@@ -256,6 +265,15 @@ impl Client {
     fn send(&self, request: Builder, body: &[u8]) -> Exchange {
         let request = request.body(body).expect("our requests are well formed");
         let described = format!("{} {}", request.method(), request.uri());
+        let (sent_us, mut answered_us) = (self.record.now_us(), None);
+        let on_answer = || answered_us = Some(self.record.now_us());
+        let shared =
+            self.shared.as_ref().filter(|_| request.uri().path().starts_with("/v1/") && body.len() <= LARGE_BYTES);
+        if let Some(reply) = shared.and_then(|shared| shared.send(&request, self.patience, on_answer)) {
+            let during = sent_us..answered_us.unwrap_or_else(|| self.record.now_us());
+            self.record.count(self.node, during.clone(), reply.as_ref().ok().map(|reply| reply.status), &described);
+            return Exchange { during, reply, request: described };
+        }
         let limited = self
             .agent
             .configure_request(request)

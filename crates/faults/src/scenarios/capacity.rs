@@ -3,7 +3,7 @@
 use super::puts;
 use crate::{
     Bench,
-    client::Change,
+    client::{Change, Shared},
     cluster::{Shape, name},
     load::Crowd,
     trial::Trial,
@@ -46,8 +46,9 @@ pub fn rolling_restart(bench: &Bench) -> Result<()> {
         trial.settle()?;
         let refusals = |trial: &Trial| trial.client.record.tally().count(&[429, 503, 504, 507]);
         let (before, mut crowd) = (refusals(trial), Crowd::default());
+        let client = trial.client.sharing(Shared::new(&trial.client.access, 0.0));
         for id in 0..6 {
-            let (client, mut turn) = (trial.client.sibling(id), id);
+            let (client, mut turn) = (client.sibling(id), id);
             // As behind a load balancer, a request whose node has closed its port goes to the next node.
             crowd.add(move || {
                 turn += 7;

@@ -39,7 +39,7 @@ pub(super) enum Pause {
     Downloading(Duration),
 }
 
-/// One request, on a connection of its own.
+/// One request, and its answer.
 #[derive(Clone)]
 pub(super) struct Exchange {
     pub port: Port,
@@ -311,6 +311,10 @@ impl Cluster {
 
     pub(super) fn calm_clients(&mut self) {
         self.front_ends.clients.shared.iter().for_each(|client| client.0.is_calm.set(true));
+    }
+
+    pub(super) fn are_clients_calm(&self) -> bool {
+        self.front_ends.clients.shared.as_ref().is_none_or(Client::is_calm)
     }
 
     /// Once all have finished, it checks what they recorded.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `runtime.rs` | A Tokio runtime that moves only with its node's clock |
 //! | `server.rs` | One process's front ends, and their calls to its node |
+//! | `shared.rs` | The shared connection that half of a process's requests come on |
 //! | `client.rs` | Clients, as `async` functions |
 //! | `sites/` | A second cluster, and the mirror between the two |
 //! | The others | What clients do, and what each may expect |
@@ -23,6 +24,7 @@ mod rules;
 mod runtime;
 mod s3;
 mod server;
+mod shared;
 mod sites;
 mod versioning;
 

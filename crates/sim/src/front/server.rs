@@ -3,13 +3,14 @@
 use super::{
     client::{Answer, Exchange, Pause, Port},
     runtime::Runtime,
+    shared::Sharing,
 };
 use crate::{Cluster, cluster::Life, process::Process};
 use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_util::{FutureExt, StreamExt, stream};
-use http_body_util::{BodyExt, StreamBody};
-use hyper::body::Frame;
+use http_body_util::{BodyExt, StreamBody, combinators::UnsyncBoxBody};
+use hyper::body::{Body, Frame};
 use hyper_util::rt::TokioIo;
 use oncekv_access::Access;
 use oncekv_gate::{Gate, Limits};
@@ -33,7 +34,7 @@ use tokio::{
 
 pub(super) const ADMIN_TOKEN: &str = "admin.00000000000000000000000000000000";
 /// What a connection buffers. So a client that stops reading soon stops its answer.
-const SOCKET_BYTES: usize = 1024;
+pub(super) const SOCKET_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Servers {
@@ -50,6 +51,7 @@ struct Server {
     outlook: watch::Sender<Outlook>,
     /// Made since its last turn, each with the end of the node's last absence at that time.
     connections: Vec<(u64, Moment, Exchange)>,
+    sharing: Sharing,
     /// The exchanges that it has yet to answer.
     open: BTreeSet<u64>,
     answers: Arc<Mutex<Vec<Ended>>>,
@@ -120,28 +122,43 @@ impl Handlers {
     }
 }
 
-/// The client's end of a connection. `None` if that broke before the answer's head had come.
-async fn converse(socket: DuplexStream, Exchange { request, pause, .. }: Exchange) -> Option<Answer> {
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(socket)).await.ok()?;
-    tokio::spawn(connection);
-    let (uploading, downloading) = match pause {
-        Pause::Never => (None, None),
-        Pause::Uploading(time) => (Some(time), None),
-        Pause::Downloading(time) => (None, Some(time)),
-    };
-    let in_halves = |mut body: Bytes| {
-        let halves = [(None, body.split_to(body.len() / 2)), (uploading, body)];
-        StreamBody::new(Box::pin(stream::iter(halves).filter(|(_, half)| std::future::ready(!half.is_empty())).then(
-            async |(pause, half)| {
-                rest(pause).await;
-                Ok::<_, Infallible>(Frame::data(half))
-            },
-        )))
-    };
-    let (head, body) = sender.send_request(request.map(in_halves)).await.ok()?.into_parts();
-    rest(downloading).await;
+/// Has the node serve a new connection, which was made after that moment.
+pub(super) trait Serve: Fn(Port, Moment, DuplexStream) + Send + 'static {}
+impl<F: Fn(Port, Moment, DuplexStream) + Send + 'static> Serve for F {}
+
+pub(super) type Upload = UnsyncBoxBody<Bytes, Infallible>;
+
+/// The client's end of a connection of its own. `None` if that broke before the answer's head had come.
+pub(super) fn converse<S: Serve>(
+    serve: S,
+    opened_after: Moment,
+    Exchange { port, request, pause }: Exchange,
+) -> impl Future<Output = Option<Answer>> + use<S> {
+    let (near, far) = tokio::io::duplex(SOCKET_BYTES);
+    serve(port, opened_after, far);
+    async move {
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(near)).await.ok()?;
+        tokio::spawn(connection);
+        Some(receive(sender.send_request(request.map(|body| in_halves(body, pause))).await.ok()?, pause).await)
+    }
+}
+
+pub(super) fn in_halves(mut body: Bytes, pause: Pause) -> Upload {
+    let uploading = if let Pause::Uploading(time) = pause { Some(time) } else { None };
+    let halves = [(None, body.split_to(body.len() / 2)), (uploading, body)];
+    let frames =
+        stream::iter(halves).filter(|(_, half)| std::future::ready(!half.is_empty())).then(async |(pause, half)| {
+            rest(pause).await;
+            Ok(Frame::data(half))
+        });
+    StreamBody::new(frames).boxed_unsync()
+}
+
+pub(super) async fn receive(response: http::Response<impl Body>, pause: Pause) -> Answer {
+    let (head, body) = response.into_parts();
+    rest(if let Pause::Downloading(time) = pause { Some(time) } else { None }).await;
     let body = body.collect().await.ok().map(|body| body.to_bytes());
-    Some(Answer { status: head.status.as_u16(), headers: head.headers, body })
+    Answer { status: head.status.as_u16(), headers: head.headers, body }
 }
 
 async fn rest(time: Option<Duration>) {
@@ -179,6 +196,7 @@ impl Cluster {
         }
         let _span = tracing::error_span!("n", node = life.node).entered();
         let (now, machine) = (self.clocks_of(life.node), &self.machines[life.node]);
+        let may_break = self.has_load() && !self.are_clients_calm();
         let cluster_id = self.genesis.founders[0].1.0.into();
         let Process { node, slept_for, .. } = machine.process.as_ref().expect("it was just found");
         let server = self.front_ends.servers.running.entry(life.node).or_insert_with(|| {
@@ -188,18 +206,19 @@ impl Cluster {
                 let door = Arc::new(Door { cluster_id, zero, back_at, calls: Mutex::default() });
                 (door.clone(), Handlers::start(door, machine.id, outlook.subscribe()))
             });
-            let (connections, open, answers) = Default::default();
-            Server { runtime, door, handlers, outlook, connections, open, answers }
+            let (connections, sharing, open, answers) = Default::default();
+            Server { runtime, door, handlers, outlook, connections, sharing, open, answers }
         });
         server.outlook.send_replace(node.outlook());
         server.door.back_at.send_if_modified(|last| std::mem::replace(last, node.back_at()) != node.back_at());
         server.runtime.run(now, *slept_for, || {
-            for (id, opened_after, exchange) in server.connections.drain(..) {
-                let ((near, far), answers) = (tokio::io::duplex(SOCKET_BYTES), server.answers.clone());
-                tokio::spawn(server.handlers.clone().serve(exchange.port, opened_after, far));
-                tokio::spawn(
-                    converse(near, exchange).map(move |it| answers.lock().expect("one thread has it").push((id, it))),
-                );
+            for exchange @ (id, ..) in server.connections.drain(..) {
+                let (handlers, answers) = (server.handlers.clone(), server.answers.clone());
+                let serve = move |port, opened_after, socket| {
+                    _ = tokio::spawn(handlers.clone().serve(port, opened_after, socket))
+                };
+                let answer = server.sharing.converse(exchange, may_break, serve);
+                tokio::spawn(answer.map(move |it| answers.lock().expect("one thread has it").push((id, it))));
             }
         });
         let calls = std::mem::take(&mut *server.door.calls.lock().expect("one thread has it"));
