@@ -25,5 +25,7 @@ pub const LARGE_BYTES: usize = 64 << 10;
 pub const MAX_DATA_BYTES: usize = 256 << 10;
 /// How much of one answer may be on its way, or wait for its reader.
 pub const ANSWER_WINDOW_BYTES: usize = 4 << 20;
+/// What either end's kernel should hold beyond what is on its way. The rest waits where other calls can pass it.
+pub const UNSENT_BYTES: u32 = 128 << 10;
 /// While it has calls, a node sends something at least this often.
 pub const HEARTBEAT: std::time::Duration = std::time::Duration::from_millis(500);

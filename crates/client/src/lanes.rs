@@ -9,7 +9,7 @@ use oncekv_calls::{Connection, LARGE_BYTES, Load};
 use std::{error::Error, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
-/// A node serves each on one thread, so busy clients need several. No large body goes on the first.
+/// A node serves each on one thread, and a lossy link lets only so much through each, so busy clients need several. No large body goes on the first.
 const LANES: usize = 4;
 /// With so much open, a connection gains nothing from more calls at once.
 const BUSY_BYTES: usize = 2 << 20;
@@ -50,10 +50,10 @@ impl Lanes {
             false => (0, BUSY_BYTES),
         };
         let cost = |&index: &usize| {
-            let Load { bytes, has_large } = load(&self.0[index]).unwrap_or_default();
-            (has_large && !is_large, bytes.saturating_sub(enough_bytes))
+            let Load { bytes, has_large, is_backed_up } = load(&self.0[index]).unwrap_or_default();
+            (has_large && !is_large, is_backed_up, bytes.saturating_sub(enough_bytes))
         };
-        let index = (first..LANES).find(|index| cost(index) == (false, 0));
+        let index = (first..LANES).find(|index| cost(index) == (false, false, 0));
         let lane = &mut self.0[index.or_else(|| (first..LANES).min_by_key(cost)).expect("there are several")];
         match lane.as_ref().map(|lane| (lane, lane.peek())) {
             Some((_, Some(Ok(connection)))) if connection.is_fit() => Some(Lane::Open(connection.clone())),

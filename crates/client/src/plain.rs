@@ -3,7 +3,12 @@
 //! hyper's own pool gives each connection a task, so a request changes threads twice, and its body once for each chunk.
 //! See `journal/front-end-cpu.md`.
 
-use crate::{lookups::Resolver, payload::Body, pool::Failure, routes::Url};
+use crate::{
+    lookups::Resolver,
+    payload::Body,
+    pool::{Alone, Failure},
+    routes::Url,
+};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use http::{HeaderValue, Request, Response, Uri, header};
@@ -27,8 +32,9 @@ use std::{
 use tokio::{
     io::BufReader,
     net::TcpStream,
+    sync::Semaphore,
     task::{JoinHandle, unconstrained},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tower_service::Service;
@@ -36,6 +42,12 @@ use tower_service::Service;
 /// Well under the time after which a node closes a quiet connection.
 const KEEP_IDLE: Duration = Duration::from_secs(20);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// So many requests may wait for one node's answers. More would only slow both ends down, and so bring on yet more.
+const MOST_OPEN: usize = 256;
+/// So many connections are made to one node at once. Whoever waits for a turn at that mostly finds one that has come free.
+const MOST_DIALS: usize = 8;
+/// Or all would wait in turn to find that a node is gone.
+const DIAL_TURN_TIME: Duration = Duration::from_secs(1);
 /// rustls asks its socket for only 4 KiB at a time.
 const TLS_READ_BYTES: usize = 32 << 10;
 
@@ -54,7 +66,14 @@ pub(crate) struct Plain {
 struct Idle {
     /// Each with the end of its last use. The latest comes last.
     by_node: BTreeMap<Url, Vec<(Instant, Connection)>>,
+    turns: BTreeMap<Url, Arc<Turns>>,
     sweeper: Option<JoinHandle<()>>,
+}
+
+/// One node's.
+struct Turns {
+    open: Semaphore,
+    dials: Semaphore,
 }
 
 pub(crate) struct Connection {
@@ -70,6 +89,14 @@ pub(crate) struct Answer {
     body: Incoming,
     connection: Option<Connection>,
     idle: Arc<Mutex<Idle>>,
+}
+
+#[cfg(target_os = "linux")]
+pub(crate) fn socket_of(stream: &Stream) -> &TcpStream {
+    match stream {
+        Stream::Left(tcp) => tcp,
+        Stream::Right(tls) => tls.get_ref().0.get_ref(),
+    }
 }
 
 fn lock(idle: &Mutex<Idle>) -> MutexGuard<'_, Idle> {
@@ -102,9 +129,13 @@ impl Plain {
         mut request: Request<Body>,
         is_connected: &AtomicBool,
     ) -> Result<Response<Answer>, Failure> {
+        let turns = self.turns(url);
+        // These may stay open for hours.
+        let is_alone = request.extensions().get::<Alone>().is_some();
+        let _open = if is_alone { None } else { turns.open.acquire().await.ok() };
         let mut connection = match idle.or_else(|| self.reuse(url)) {
             Some(connection) => connection,
-            None => Box::pin(self.connect(url)).await.map_err(|cause| Failure::NotSent(cause.into()))?,
+            None => Box::pin(self.connect(url, &turns)).await.map_err(|cause| Failure::NotSent(cause.into()))?,
         };
         is_connected.store(true, Relaxed);
         // A long upload needs a core of its own, and must go on while its caller is busy.
@@ -119,6 +150,11 @@ impl Plain {
         });
         let response = response.await.map_err(|error| Failure::Broken(Arc::new(error)))?;
         Ok(response.map(|body| Answer { body, connection: Some(connection), idle: self.idle.clone() }))
+    }
+
+    fn turns(&self, url: &Url) -> Arc<Turns> {
+        let new = || Arc::new(Turns { open: Semaphore::new(MOST_OPEN), dials: Semaphore::new(MOST_DIALS) });
+        lock(&self.idle).turns.entry(url.clone()).or_insert_with(new).clone()
     }
 
     pub fn reuse(&self, url: &Url) -> Option<Connection> {
@@ -145,7 +181,11 @@ impl Plain {
         Ok((stream, host))
     }
 
-    async fn connect(&self, url: &Url) -> Result<Connection, Cause> {
+    async fn connect(&self, url: &Url, turns: &Turns) -> Result<Connection, Cause> {
+        let _turn = timeout(DIAL_TURN_TIME, turns.dials.acquire()).await;
+        if let Some(connection) = self.reuse(url) {
+            return Ok(connection);
+        }
         let (stream, host) = self.dial(url).await?;
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
         let sweeper = &mut lock(&self.idle).sweeper;
@@ -161,6 +201,7 @@ async fn sweep(idle: Weak<Mutex<Idle>>) {
     loop {
         sleep(SWEEP_EVERY).await;
         let Some(idle) = idle.upgrade() else { return };
+        lock(&idle).turns.retain(|_, turns| Arc::strong_count(turns) > 1);
         lock(&idle).by_node.retain(|_, connections| {
             connections.retain_mut(|(used_at, connection)| match used_at.elapsed() {
                 unused if unused < SWEEP_EVERY => true,

@@ -1,4 +1,4 @@
-//! Connections to nodes. A node that offers it gets a few shared ones, and any other a plain one for each open request.
+//! Connections to nodes. A node that offers it gets a few shared ones, and any other a plain one for each open request, up to a limit.
 
 use crate::{
     lanes::{self, Lane, Lanes, Unopened},
@@ -194,6 +194,8 @@ impl Default for Node {
 async fn share(plain: Plain, url: Url) -> Result<(Connection<Body>, impl Future<Output = ()>), Unopened> {
     let upgrade = async {
         let (mut stream, host) = plain.dial(&url).await?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(plain::socket_of(&stream)).set_tcp_notsent_lowat(oncekv_calls::UNSENT_BYTES)?;
         Ok(oncekv_calls::upgrade(&mut stream, host.as_bytes()).await.unwrap_or(false).then_some(stream))
     };
     let late = Err(Box::<dyn Error + Send + Sync>::from("the node did not take the connection in time"));

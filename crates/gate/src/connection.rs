@@ -123,6 +123,7 @@ impl Gate {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         link: &Arc<Link>,
         handler: H,
+        on_sharing: impl FnOnce(),
     ) -> Ending
     where
         H: Fn(Request<Upload>) -> F,
@@ -200,6 +201,7 @@ impl Gate {
                 break;
             }
         }
+        on_sharing();
         Box::pin(self.share(socket, link, &handler)).await;
         Ending::Closed
     }
@@ -247,7 +249,7 @@ impl Gate {
         let urgency = Urgency { deadline, is_bulk, has_waited: false, left: link.left.clone() };
         let (upload, is_safe) = (Upload::new(body, self.limits.idle, caller.clone()), head.method.is_safe());
         head.extensions.insert(caller);
-        let answer = Box::pin(with_urgency(urgency, handler(Request::from_parts(head, upload))));
+        let answer = with_urgency(urgency, Box::pin(handler(Request::from_parts(head, upload))));
         async move {
             // hyper comes here only once it has sent the body of the answer before.
             link.set_grant(None);

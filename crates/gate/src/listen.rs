@@ -126,7 +126,7 @@ impl Gate {
         let patience = |full: Duration| if is_seated { full } else { Duration::from_secs(1) };
         let _already_closed = socket.set_nodelay(true);
         let socket = Watched::new(socket, self.limits.idle);
-        let closed = pin!(socket.closed());
+        let (closed, limit_unsent) = (pin!(socket.closed()), socket.unsent_limiter());
         let note_leaving = async {
             rare(closed).await;
             link.left.cancel();
@@ -147,7 +147,7 @@ impl Gate {
             biased;
             () = async {}, if !is_seated => Ending::NoSeat,
             ending = note_leaving => ending,
-            ending = self.converse(&mut stream, link, handler) => ending,
+            ending = self.converse(&mut stream, link, handler, limit_unsent) => ending,
         };
         if ending == Ending::NoSeat {
             self.turned_away.fetch_add(1, Ordering::Relaxed);

@@ -47,6 +47,12 @@ impl Watched {
         async move { _ = writer.ready(Interest::PRIORITY).await }
     }
 
+    /// For when the connection comes to be shared.
+    pub fn unsent_limiter(&self) -> impl FnOnce() + use<> {
+        let writer = self.writer.clone();
+        move || _ = socket2::SockRef::from((*writer).as_ref()).set_tcp_notsent_lowat(oncekv_calls::UNSENT_BYTES)
+    }
+
     fn socket(&self) -> &TcpStream {
         self.reader.as_ref()
     }

@@ -17,7 +17,7 @@ impl Gate {
     {
         let link = Arc::new(Link::default());
         let Some(_seat) = self.seats.open(&link).await else { return };
-        let conversation = link.hang_up.run_until_cancelled(self.converse(stream, &link, handler));
+        let conversation = link.hang_up.run_until_cancelled(self.converse(stream, &link, handler, || ()));
         OPENED_AFTER.scope(opened_after, conversation).await;
     }
 }

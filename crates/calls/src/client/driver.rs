@@ -9,7 +9,7 @@ use std::{
     future::poll_fn,
     io,
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll, Waker},
 };
 use tokio::{
@@ -88,6 +88,7 @@ where
             }
             let was_full = !self.output.has_room();
             let written = self.output.poll_write(Pin::new(&mut self.stream), cx)?;
+            self.shared.is_backed_up.store(written.is_pending(), Relaxed);
             if is_done {
                 return Poll::Ready(Ok(Turn::Done));
             }

@@ -51,6 +51,8 @@ pub struct Load {
     pub bytes: usize,
     /// Whether any has a large body or answer, which a new call might have to wait behind.
     pub has_large: bool,
+    /// Whether requests wait for the socket.
+    pub is_backed_up: bool,
 }
 
 struct Shared<B> {
@@ -59,6 +61,7 @@ struct Shared<B> {
     load_bytes: AtomicUsize,
     large_calls: AtomicUsize,
     is_retired: AtomicBool,
+    is_backed_up: AtomicBool,
 }
 
 impl<B> Shared<B> {
@@ -97,8 +100,9 @@ impl<B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin> C
         let Ok(Some(crate::Frame::Credit { bytes, .. })) = crate::Parser::default().next(&mut header[..].into()) else {
             return Err(io::Error::other("the node did not agree to share the connection"));
         };
-        let (load_bytes, large_calls, is_retired) = Default::default();
-        let shared = Arc::new(Shared { table: Table::new(bytes).into(), load_bytes, large_calls, is_retired });
+        let (load_bytes, large_calls, is_retired, is_backed_up) = Default::default();
+        let shared =
+            Arc::new(Shared { table: Table::new(bytes).into(), load_bytes, large_calls, is_retired, is_backed_up });
         Ok((Self(shared.clone()), driver::Driver::new(shared, stream).run()))
     }
 }
@@ -119,8 +123,12 @@ impl<B> Connection<B> {
 
     /// `None` once it takes no more calls.
     pub fn load(&self) -> Option<Load> {
-        let Shared { load_bytes, large_calls, is_retired, .. } = &*self.0;
-        let load = Load { bytes: load_bytes.load(Relaxed), has_large: large_calls.load(Relaxed) > 0 };
+        let Shared { load_bytes, large_calls, is_retired, is_backed_up, .. } = &*self.0;
+        let load = Load {
+            bytes: load_bytes.load(Relaxed),
+            has_large: large_calls.load(Relaxed) > 0,
+            is_backed_up: is_backed_up.load(Relaxed),
+        };
         (!is_retired.load(Relaxed)).then_some(load)
     }
 }

@@ -10,7 +10,7 @@ use std::{
 use tokio::io::AsyncWrite;
 
 /// Enough for the kernel to take much at once.
-const ROOM_BYTES: usize = 1 << 20;
+const ROOM_BYTES: usize = 512 << 10;
 const COPIED_BYTES: usize = 1 << 10;
 const BUFFER_BYTES: usize = 8 << 10;
 const SLICES_AT_ONCE: usize = 128;
