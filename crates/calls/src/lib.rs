@@ -19,6 +19,8 @@ pub const OFFER: &str = "oncekv-upgrade";
 
 /// A request with a longer head needs a connection of its own.
 pub const MAX_HEAD_BYTES: usize = 8 << 10;
+/// On one connection. Further calls wait in the client.
+pub const MAX_OPEN_CALLS: usize = 1024;
 /// A longer body or answer would keep a small call waiting.
 pub const LARGE_BYTES: usize = 64 << 10;
 /// The most that a frame of data may have.

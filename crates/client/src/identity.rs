@@ -17,7 +17,7 @@ use crate::{
 };
 use http::{HeaderMap, HeaderValue, Method};
 use oncekv_api::{CLUSTER, RouteHints};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::timeout;
 
 /// The routes of no keys, since only the cluster's id is wanted.
@@ -79,7 +79,7 @@ impl Transport {
     /// It leaves no note of the address, which no request may go to yet.
     async fn process_at(&self, url: &Url) -> Option<String> {
         let (request, _) = self.request(&Call::new(Method::GET, ASK.into())).ok()?;
-        let answer = self.pool.send(url, request, &AtomicBool::default()).await.ok()?;
+        let answer = self.pool.send(url, request, &Default::default()).await.ok()?;
         serde_json::from_slice::<RouteHints>(read_whole(answer).await.ok()?.body()).ok()?.process
     }
 

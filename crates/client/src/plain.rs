@@ -6,7 +6,7 @@
 use crate::{
     lookups::Resolver,
     payload::Body,
-    pool::{Alone, Failure},
+    pool::{Alone, Failure, Sending},
     routes::Url,
 };
 use bytes::Bytes;
@@ -22,10 +22,7 @@ use std::{
     collections::BTreeMap,
     future::poll_fn,
     pin::{Pin, pin},
-    sync::{
-        Arc, Mutex, MutexGuard, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, MutexGuard, Weak, atomic::Ordering::Relaxed},
     task::{Context, Poll},
     time::Duration,
 };
@@ -121,23 +118,24 @@ impl Plain {
         Self { tcp, tls, idle: Arc::default() }
     }
 
-    /// The request has only a path. `is_connected` is set before any of it can leave.
+    /// The request has only a path.
     pub async fn send(
         &self,
         url: &Url,
         idle: Option<Connection>,
         mut request: Request<Body>,
-        is_connected: &AtomicBool,
+        sending: &Sending,
     ) -> Result<Response<Answer>, Failure> {
         let turns = self.turns(url);
         // These may stay open for hours.
         let is_alone = request.extensions().get::<Alone>().is_some();
         let _open = if is_alone { None } else { turns.open.acquire().await.ok() };
+        sending.is_plain.store(true, Relaxed);
         let mut connection = match idle.or_else(|| self.reuse(url)) {
             Some(connection) => connection,
             None => Box::pin(self.connect(url, &turns)).await.map_err(|cause| Failure::NotSent(cause.into()))?,
         };
-        is_connected.store(true, Relaxed);
+        sending.is_connected.store(true, Relaxed);
         // A long upload needs a core of its own, and must go on while its caller is busy.
         if let Either::Right(_) = request.body() {
             connection.driver.take().map(tokio::spawn);

@@ -46,6 +46,15 @@ pub(crate) enum Failure {
 #[derive(Clone)]
 pub(crate) struct Alone;
 
+/// How far a request has got.
+#[derive(Default)]
+pub(crate) struct Sending {
+    /// Set before any of it can leave.
+    pub is_connected: AtomicBool,
+    /// It has had its turn at a plain connection, so its sender must see whether that stalls. A shared one fails by itself.
+    pub is_plain: AtomicBool,
+}
+
 pub(crate) struct Pool {
     plain: Plain,
     may_share: bool,
@@ -97,23 +106,23 @@ impl Pool {
         self.nodes.lock().expect("nothing panics under this lock")
     }
 
-    /// The request has only a path. `is_connected` is set before any of it can leave. Dropping the future withdraws it.
+    /// The request has only a path. Dropping the future withdraws it.
     pub async fn send(
         &self,
         url: &Url,
         mut request: Request<Body>,
-        is_connected: &AtomicBool,
+        sending: &Sending,
     ) -> Result<Response<Answer>, Failure> {
         let (_first, idle) = match self.choose(url, &mut request).await? {
             Choice::Plain(first, idle) => (first, idle),
             Choice::Shared(connection, head, body_bytes) => {
                 let pending = connection.call(Outgoing { head, body: request.into_body(), body_bytes })?;
                 drop(connection);
-                is_connected.store(true, Relaxed);
+                sending.is_connected.store(true, Relaxed);
                 return Ok(pending.answer().await?.map(Answer::Shared));
             }
         };
-        let response = Box::pin(self.plain.send(url, idle, request, is_connected)).await;
+        let response = Box::pin(self.plain.send(url, idle, request, sending)).await;
         if self.may_share {
             self.note_offer(url, response.as_ref().ok());
         }

@@ -5,7 +5,7 @@ use crate::{
     clock::Clock,
     error::{is_tls_failure, root_cause},
     payload::{Body, Payload, Progress, Stage},
-    pool::{Alone, Answer, Failure, Pool},
+    pool::{Alone, Answer, Failure, Pool, Sending},
     read::Hot,
     routes::{Choice, Routes, Traffic, Url},
     setback::{Doubt, Setback, behind_proxy, is_from_node, is_verdict, speaks_for_one_copy},
@@ -360,9 +360,10 @@ impl Transport {
         }
         let head_bytes = request.headers().iter().map(|(name, text)| name.as_str().len() + text.len()).sum::<usize>();
         self.sent_bytes.fetch_add((call.path.len() + head_bytes) as u64, Relaxed);
-        let [is_connected, is_answering, is_from_gateway, is_for_one_copy] = [false; 4].map(AtomicBool::new);
+        let [is_answering, is_from_gateway, is_for_one_copy] = [false; 3].map(AtomicBool::new);
+        let sending @ Sending { is_connected, is_plain } = &Sending::default();
         let exchange = async {
-            let response = self.exchange(url, request, &is_connected).await?;
+            let response = self.exchange(url, request, sending).await?;
             is_answering.store(true, Relaxed);
             // A node that doesn't check may just have taken the address over. Its setbacks would mislead nobody.
             let is_setback = response.status().is_server_error() || response.status() == StatusCode::TOO_MANY_REQUESTS;
@@ -387,7 +388,7 @@ impl Transport {
             let may_leave = |()| is_unanswered(()) && (size == 0 || began.elapsed() < self.timeout);
             tokio::select! {
                 biased;
-                true = self.until_stalled(&progress).map(is_unanswered) => Setback::InDoubt(LATE.into()),
+                true = self.until_stalled(&progress, is_plain).map(is_unanswered) => Setback::InDoubt(LATE.into()),
                 true = self.until_deposed(url, call, led_before).map(may_leave), if follows_leader => {
                     let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
                     Setback::InDoubt(why.into())
@@ -464,7 +465,7 @@ impl Transport {
     /// The whole of a successful answer, from one attempt.
     pub async fn ask(&self, url: &Url, path: &str) -> Result<Response<Bytes>, Setback> {
         let (request, _) = self.request(&Call::new(Method::GET, path.into()))?;
-        let response = self.exchange(url, request, &AtomicBool::default()).await?;
+        let response = self.exchange(url, request, &Sending::default()).await?;
         let response = read_whole(response).await?;
         if response.status().is_success() { Ok(response) } else { Err(Setback::of(response)) }
     }
@@ -473,10 +474,10 @@ impl Transport {
         &self,
         url: &Url,
         request: Request<Body>,
-        is_connected: &AtomicBool,
+        sending: &Sending,
     ) -> Result<Response<Answer>, Setback> {
         let began = Instant::now();
-        let response = self.pool.send(url, request, is_connected).await.map_err(|failure| match failure {
+        let response = self.pool.send(url, request, sending).await.map_err(|failure| match failure {
             Failure::NotSent(error) if is_tls_failure(&*error) => Setback::Untrusted(root_cause(&*error)),
             Failure::NotSent(error) => Setback::Unreachable(root_cause(&*error)),
             Failure::Broken(error) => Setback::InDoubt(root_cause(&*error)),
@@ -507,8 +508,11 @@ pub(crate) fn version<B>(response: &Response<B>) -> Option<String> {
 }
 
 async fn next_chunk(body: &mut Answer) -> Result<Option<Bytes>, String> {
-    // A node may wait out an overload between the pages of a scan.
-    let frame = timeout(3 * ANSWER_TIME, body.frame()).await.map_err(|_| SILENT)?;
+    let frame = match body {
+        // A node may wait out an overload between the pages of a scan.
+        Answer::Plain(_) => timeout(3 * ANSWER_TIME, body.frame()).await.map_err(|_| SILENT)?,
+        Answer::Shared(_) => body.frame().await,
+    };
     Ok(frame.transpose().map_err(|error| root_cause(&*error))?.map(|frame| frame.into_data().unwrap_or_default()))
 }
 

@@ -12,7 +12,10 @@ use crate::{
 use http::Method;
 use std::{
     future::pending,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 use tokio::time::{sleep, timeout};
@@ -42,8 +45,11 @@ pub async fn once_slow<F: Future>(watch: impl FnOnce() -> F) -> F::Output {
 
 impl Transport {
     /// Ends once a request has been silent for so long that its answer is overdue. A node that hears nothing says so
-    /// itself, and one that is gone fails its probes, so this is for a connection that has died unseen.
-    pub async fn until_stalled(&self, progress: &Progress) {
+    /// itself, and one that is gone fails its probes, so this is for a plain connection that has died unseen.
+    pub async fn until_stalled(&self, progress: &Progress, is_plain: &AtomicBool) {
+        while !is_plain.load(Relaxed) {
+            sleep(SECOND).await;
+        }
         sleep(SECOND - QUIET_FOR).await;
         let _counted = (progress.bytes() > 0).then(|| self.slow_uploads.clone());
         let (mut taken, mut buffered, mut awaited) = (0, 0, SECOND);

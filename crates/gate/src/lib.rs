@@ -122,6 +122,8 @@ pub struct Gate {
     tls_buffers: Semaphore,
     /// In bytes, for the bodies on shared connections that wait for memory.
     parked: Arc<Semaphore>,
+    /// Connections that their clients have closed are cleared away one at a time.
+    closing: tokio::sync::Mutex<()>,
     lobby: Arc<Semaphore>,
     lobby_size: usize,
     turned_away: AtomicU64,
@@ -152,6 +154,7 @@ impl Gate {
             warm: Semaphore::new(connection::WARM_CONNECTIONS),
             tls_buffers: Semaphore::new(read_ahead::BUFFERS),
             parked: Semaphore::new(shared::PARKED_BYTES).into(),
+            closing: Default::default(),
             lobby: Arc::new(Semaphore::new(lobby_size)),
             lobby_size,
             turned_away: AtomicU64::new(0),

@@ -158,6 +158,11 @@ impl Gate {
         }
         link.set_has_buffers(false);
         link.begin_idle();
+        if link.left.is_cancelled() {
+            // Thousands may close together, and requests would wait behind all of them.
+            let _turn = self.closing.lock().await;
+            tokio::task::yield_now().await;
+        }
         let linger = async {
             let _already_shut = stream.shutdown().await;
             tokio::io::copy(&mut stream, &mut tokio::io::sink()).await

@@ -114,9 +114,10 @@ impl Seats {
         self.take(&self.busy, Kind::Busy, link).await
     }
 
-    /// For a call on a shared connection, which can't be left unread while it waits.
-    pub fn try_busy(&self) -> Option<SemaphorePermit<'_>> {
-        self.busy.try_acquire().ok()
+    /// For a call on a shared connection, which can't be left unread while it waits. A connection that has `held` calls
+    /// gets no seat unless more are free, so it takes thousands of connections to use them all up.
+    pub fn try_busy(&self, held: usize) -> Option<SemaphorePermit<'_>> {
+        (self.busy.available_permits() > held).then(|| self.busy.try_acquire().ok()).flatten()
     }
 
     /// The wait is ours, so the connection does not count as idle meanwhile.

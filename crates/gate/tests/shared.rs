@@ -313,6 +313,31 @@ async fn a_connection_takes_no_more_calls_once_it_is_silent_but_does_while_its_c
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_waits_for_as_long_as_its_connection_lives_and_fails_once_that_is_dead() {
+    let is_up = watch::Sender::new(true);
+    let client = Node::new().connect_slowly(is_up.subscribe()).await;
+    let answers = join_all([(); 20].map(|()| call(&client, "/echo/0", value(2_000_000)))).await;
+    assert!(answers.into_iter().all(|answer| answer.unwrap().0 == 200));
+    sleep(SECOND).await;
+    is_up.send_replace(false);
+    let unanswered = timeout(60 * SECOND, call(&client, "/echo/0", value(1))).await;
+    assert!(matches!(unanswered, Ok(Err(Failure::Broken(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_that_read_no_answers_leave_seats_for_others() {
+    let (node, head, mut sockets) = (Node::new(), head("/whole/50000", 0), Vec::new());
+    for calls in [1000; 8].into_iter().chain([5000]) {
+        let (mut socket, _) = node.socket(1 << 20).await;
+        let requests = (0..calls).flat_map(|id| [&Kind::Request.header(id, head.len() as u32)[..], &head].concat());
+        socket.write_all(&Vec::from_iter(Kind::Hello.header(0, 0).into_iter().chain(requests))).await.unwrap();
+        sockets.push(socket);
+        sleep(SECOND / 10).await;
+    }
+    assert_eq!(call(&node.connect().await, "/whole/1", Bytes::new()).await.unwrap().0, 200);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_call_that_finds_no_seat_is_refused() {
     let node = Node::new();
     let clients = join_all([(); 5].map(|()| node.connect())).await;

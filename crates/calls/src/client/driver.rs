@@ -22,7 +22,12 @@ use tokio::{
 const FIRST_READ_BYTES: usize = 8 << 10;
 const MOST_READ_BYTES: usize = 256 << 10;
 /// After so many heartbeats that did not come, new calls go elsewhere. The connection may have died unseen.
-const SILENT_BEATS: u32 = 3;
+const SILENT_BEATS: usize = 3;
+/// After so many, its calls fail. That is longer than any answer takes to begin.
+const DEAD_BEATS: usize = 24;
+/// What has been sent may still wait in buffers and tunnels. It is given time to pass a link of 25 KB a second.
+const MOST_BUFFERED_BYTES: usize = 8 << 20;
+const SLOWEST_BYTES_A_BEAT: usize = 12_500;
 
 pub struct Driver<B, S> {
     shared: Arc<Shared<B>>,
@@ -31,7 +36,7 @@ pub struct Driver<B, S> {
     input: BytesMut,
     read_bytes: usize,
     output: Output,
-    silent_beats: u32,
+    silent_beats: usize,
     to_wake: Vec<Waker>,
     why_closed: Arc<str>,
 }
@@ -74,7 +79,7 @@ where
     fn poll_turn(&mut self, cx: &mut Context<'_>, beat: Pin<&mut Sleep>, has_gathered: bool) -> Poll<io::Result<Turn>> {
         // First, so that no call is sent on a connection that is known to have closed.
         self.read(cx)?;
-        self.count_beats(cx, beat);
+        self.count_beats(cx, beat)?;
         let mut may_gather = !has_gathered;
         loop {
             let (is_done, is_crowded) = self.shared.change(|table| {
@@ -128,15 +133,20 @@ where
     }
 
     /// It counts turns and not time, so a pause of the client's own is not taken for the node's silence.
-    fn count_beats(&mut self, cx: &mut Context<'_>, mut beat: Pin<&mut Sleep>) {
+    fn count_beats(&mut self, cx: &mut Context<'_>, mut beat: Pin<&mut Sleep>) -> io::Result<()> {
         while beat.as_mut().poll(cx).is_ready() {
             beat.as_mut().reset(Instant::now() + HEARTBEAT);
-            self.shared.change(|table| {
-                self.silent_beats = if table.sent_calls > 0 { self.silent_beats + 1 } else { 0 };
+            let buffered_bytes = self.shared.change(|table| {
+                self.silent_beats = if table.load_bytes > 0 { self.silent_beats + 1 } else { 0 };
                 table.is_retired |= self.silent_beats > SILENT_BEATS;
                 table.retire_if_idle();
+                table.unconfirmed_bytes().min(MOST_BUFFERED_BYTES)
             });
+            if self.silent_beats > DEAD_BEATS + buffered_bytes / SLOWEST_BYTES_A_BEAT {
+                return Err(io::Error::other("the connection fell silent"));
+            }
         }
+        Ok(())
     }
 }
 

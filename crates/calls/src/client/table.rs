@@ -1,7 +1,7 @@
 //! A connection's calls. An id is used again only once the node has ended its call, and its caller has let go.
 
 use super::{Failure, Outgoing, output::Output};
-use crate::{ANSWER_WINDOW_BYTES, Frame, Kind, LARGE_BYTES, MAX_DATA_BYTES, Malformed};
+use crate::{ANSWER_WINDOW_BYTES, Frame, Kind, LARGE_BYTES, MAX_DATA_BYTES, MAX_OPEN_CALLS, Malformed};
 use bytes::Bytes;
 use hyper::body::Body;
 use slab::Slab;
@@ -17,8 +17,6 @@ use tokio::time::Instant;
 
 /// What a call adds to the load beside its body.
 const CALL_BYTES: usize = 4 << 10;
-/// Further calls wait here, where they cost the node nothing.
-const MOST_SENT_CALLS: usize = 1024;
 const LEAST_CREDIT_BYTES: usize = ANSWER_WINDOW_BYTES / 16;
 /// A shorter chunk is copied, or it would keep a whole buffer for as long as its caller takes.
 const COPIED_BYTES: usize = 4 << 10;
@@ -58,8 +56,10 @@ pub struct Table<B> {
     /// Resets and credits. They go before any request, which may have the id of one.
     control: Vec<u8>,
     credit_bytes: i64,
+    /// The first credit.
+    window_bytes: i64,
     sent_total: u64,
-    pub sent_calls: usize,
+    sent_calls: usize,
     wanted_calls: usize,
     pub load_bytes: usize,
     pub large_calls: usize,
@@ -82,6 +82,7 @@ impl<B> Table<B> {
             chunk: Bytes::new(),
             control: Vec::new(),
             credit_bytes: credit_bytes.into(),
+            window_bytes: credit_bytes.into(),
             sent_total: 0,
             sent_calls: 0,
             wanted_calls: 0,
@@ -102,6 +103,11 @@ impl<B> Table<B> {
 
     pub fn is_done(&self) -> bool {
         self.is_retired && self.wanted_calls == 0
+    }
+
+    /// The bodies that have been sent, and that the node has given no credit for.
+    pub fn unconfirmed_bytes(&self) -> usize {
+        (self.window_bytes - self.credit_bytes).max(0) as usize
     }
 
     pub fn wanted_calls(&self) -> usize {
@@ -262,7 +268,7 @@ impl<B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin> T
         output.copy(&self.control);
         self.control.clear();
         while output.has_room()
-            && self.sent_calls < MOST_SENT_CALLS
+            && self.sent_calls < MAX_OPEN_CALLS
             && let Some(id) = self.bodiless.pop_front()
         {
             self.begin(id, output);
@@ -272,7 +278,7 @@ impl<B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin> T
             && let Some(&id) = self.uploads.front()
         {
             match matches!(self.calls[id].stage, Stage::Queued) {
-                true if self.sent_calls >= MOST_SENT_CALLS => break,
+                true if self.sent_calls >= MAX_OPEN_CALLS => break,
                 true => self.begin(id, output),
                 false if self.poll_upload(id, output, cx).is_pending() => break,
                 false => {}

@@ -250,7 +250,7 @@ impl<'a> Session<'a> {
                 link.inflow.expect(head.body_bytes);
                 wire.open(id, link.clone())?;
                 self.taken_total += 1;
-                let seat = self.gate.seats.try_busy();
+                let seat = self.gate.seats.try_busy(spell.calls.len() + 1);
                 // Refusals take memory too, until the client has read them.
                 if seat.is_none() && wire.is_backed_up() {
                     self.close(wire);

@@ -5,7 +5,7 @@
 
 use super::inflow::Account;
 use crate::socket::{Link, Socket};
-use oncekv_calls::{ANSWER_WINDOW_BYTES, HEADER_BYTES, Kind, Malformed};
+use oncekv_calls::{ANSWER_WINDOW_BYTES, HEADER_BYTES, Kind, MAX_OPEN_CALLS, Malformed};
 use rustc_hash::FxHashMap;
 use std::{
     collections::VecDeque,
@@ -122,6 +122,9 @@ impl<'a, S> Wire<'a, S> {
     pub fn open(&mut self, id: u32, link: Arc<Link>) -> Result<(), Malformed> {
         if self.open.contains_key(&id) {
             return Err(Malformed("a call has the id of one that is open"));
+        }
+        if self.open.len() >= MAX_OPEN_CALLS {
+            return Err(Malformed("too many calls are open"));
         }
         let credit_bytes = ANSWER_WINDOW_BYTES;
         self.open.insert(id, Open { link, credit_bytes, is_given_up: false, is_in_line: false, writer: None });
