@@ -288,7 +288,8 @@ impl<S: AsyncWrite + Unpin> Wire<'_, S> {
         let slices = &mut slices[..1 + 2 * frames().count()];
         let (mut written, mut sent_bytes) = (self.write_after_buffer(slices, &mut Context::from_waker(&task)), 0);
         for (header, frame) in headers.iter().zip(frames()) {
-            if written == 0 {
+            // With an empty buffer, nothing would show that the socket is still full, and its writers would be woken for ever.
+            if written == 0 && (sent_bytes > 0 || !self.buffer.is_empty()) {
                 break;
             }
             for part in [&header[..], frame] {

@@ -1,0 +1,138 @@
+//! How many connections a client has, and which of them a request takes.
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use http::{HeaderValue, Request, Response};
+use http_body_util::{BodyExt, Full};
+use oncekv_client::{Builder, Client};
+use oncekv_gate::{Gate, Limits, Upload, offer_sharing, switch_to_sharing};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Current,
+    /// It knows nothing of shared connections.
+    Old,
+    /// As behind a proxy that passes the offer on, but not the upgrade.
+    Declining,
+}
+
+struct Node {
+    address: String,
+    gate: Arc<Gate>,
+    most_connections: AtomicUsize,
+    shared_puts: AtomicUsize,
+}
+
+impl Node {
+    /// A put takes 50 ms. That of the key `stuck` has its body left unread.
+    async fn start(kind: Kind) -> Arc<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
+        let (address, (most_connections, shared_puts)) =
+            (listener.local_addr().unwrap().to_string(), Default::default());
+        let node = Arc::new(Self { address, gate: gate.clone(), most_connections, shared_puts });
+        let answering = node.clone();
+        gate.listen(listener, None, move |request| answering.clone().answer(kind, request));
+        node
+    }
+
+    async fn answer(self: Arc<Self>, kind: Kind, request: Request<Upload>) -> Response<Full<Bytes>> {
+        if let Some(switch) = switch_to_sharing(&request).filter(|_| kind == Kind::Current) {
+            return switch.map(|()| Full::default());
+        }
+        self.most_connections.fetch_max(self.gate.open_connections(), Relaxed);
+        let (offer, mut response) = (offer_sharing(&request), Response::new(r#"{"routes":[]}"#.into()));
+        if request.uri() == "/v1/kv/stuck" {
+            return std::future::pending().await;
+        }
+        if request.method() == "PUT" {
+            self.shared_puts.fetch_add(offer.is_none().into(), Relaxed);
+            request.into_body().collect().await.unwrap();
+            sleep(Duration::from_millis(50)).await;
+        }
+        response.headers_mut().extend(offer.filter(|_| kind != Kind::Old));
+        response.headers_mut().insert("etag", HeaderValue::from_static("\"v1\""));
+        response
+    }
+}
+
+fn builder(address: &str) -> Builder {
+    Client::builder(&format!("http://{address}")).timeout(Duration::ZERO)
+}
+
+/// They have no key, so no window holds them back.
+async fn put_at_once(client: &Client, count: usize) {
+    let put = |_| client.call_json::<serde_json::Value>(http::Method::PUT, "/v1/thing", Some(&"value"));
+    join_all((0..count).map(put)).await.into_iter().for_each(|answer| drop(answer.unwrap()));
+}
+
+#[tokio::test]
+async fn a_crowd_of_requests_takes_a_few_connections_from_its_very_start() {
+    let node = Node::start(Kind::Current).await;
+    put_at_once(&builder(&node.address).build().unwrap(), 2000).await;
+    assert!(node.most_connections.load(Relaxed) <= 8 && node.shared_puts.load(Relaxed) >= 1990);
+}
+
+#[tokio::test]
+async fn where_none_can_be_shared_every_request_succeeds_on_a_bounded_number() {
+    for (kind, is_plain) in [(Kind::Old, false), (Kind::Declining, false), (Kind::Current, true)] {
+        let node = Node::start(kind).await;
+        let client = if is_plain { builder(&node.address).plain_http() } else { builder(&node.address) };
+        put_at_once(&client.build().unwrap(), 600).await;
+        assert!(node.most_connections.load(Relaxed) <= 270, "{}", node.most_connections.load(Relaxed));
+        assert_eq!(node.shared_puts.load(Relaxed), 0);
+    }
+}
+
+#[tokio::test]
+async fn a_proxy_that_passes_the_upgrade_on_and_then_expects_http_gets_no_call() {
+    let (node, proxy) = (Node::start(Kind::Current).await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (client, address) = (builder(&proxy.local_addr().unwrap().to_string()).build().unwrap(), node.address.clone());
+    let pass_on = async |mut near: TcpStream, mut far: TcpStream| {
+        let mut head = vec![0; 4096];
+        let length = near.read(&mut head).await?;
+        far.write_all(&head[..length]).await?;
+        match head.starts_with(b"GET /v1/calls") {
+            true => tokio::io::copy(&mut far, &mut near).await.map(drop),
+            false => tokio::io::copy_bidirectional(&mut near, &mut far).await.map(drop),
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = proxy.accept().await {
+            tokio::spawn(pass_on(near, TcpStream::connect(&address).await.unwrap()));
+        }
+    });
+    put_at_once(&client, 50).await;
+    assert_eq!(node.shared_puts.load(Relaxed), 0);
+}
+
+#[tokio::test]
+async fn small_puts_go_on_while_large_ones_are_held_up() {
+    let node = Node::start(Kind::Current).await;
+    let client = builder(&node.address).build().unwrap();
+    put_at_once(&client, 50).await;
+    let value = Bytes::from_iter((0..2_000_000).map(|_| rand::random::<u8>()));
+    let large = join_all([(); 20].map(|()| client.put("stuck", value.clone()).into_future()));
+    let small = async {
+        sleep(Duration::from_millis(500)).await;
+        let before = node.shared_puts.load(Relaxed);
+        timeout(Duration::from_secs(5), client.put("small", "value").into_future()).await.unwrap().unwrap();
+        assert_eq!(node.shared_puts.load(Relaxed), before + 1);
+    };
+    tokio::select! {
+        ended = large => panic!("{ended:?}"),
+        () = small => {}
+    }
+}
