@@ -28,10 +28,11 @@ pub type Attributes = std::collections::BTreeMap<String, String>;
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 13] = [
+pub const REQUEST_HEADERS: [&str; 14] = [
     ATTEMPT,
     ATTRIBUTES,
     CLUSTER,
+    DATE,
     EXPIRES,
     mirror::HEADER,
     MODIFIED,
@@ -47,6 +48,8 @@ pub const REQUEST_HEADERS: [&str; 13] = [
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Beside an idempotency key: an [`oncekv_types::Brief`].
 pub const ATTEMPT: &str = "oncekv-attempt";
+/// In place of `Date`, which a page may not set.
+pub const DATE: &str = "oncekv-date";
 /// A value's attributes other than its content type, written like a query string.
 pub const ATTRIBUTES: &str = "oncekv-attributes";
 /// When a value is to be deleted: in RFC 3339, or on a put, also as a [`Period`] from now.

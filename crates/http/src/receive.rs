@@ -44,6 +44,9 @@ pub fn check_headers(head: &Parts, route: &Route) -> Result<(), Failure> {
             ATTEMPT if !names_key || !head.headers.contains_key(IDEMPOTENCY_KEY) => {
                 "it goes with a write's Idempotency-Key"
             }
+            oncekv_api::DATE if !head.headers.contains_key(IDEMPOTENCY_KEY) || parse_date(text).is_none() => {
+                "it goes with a write's Idempotency-Key, and has the form of Date"
+            }
             MODIFIED | MODIFIED_SHARED | RESTORE | oncekv_api::RULE_SINCE if path == "/v1/batch" => {
                 "only a put by itself sets that"
             }
@@ -100,8 +103,13 @@ pub fn idempotency_key(call: &Call) -> Result<Option<String>, Failure> {
     }
 }
 
+fn parse_date(text: &HeaderValue) -> Option<std::time::SystemTime> {
+    httpdate::parse_http_date(text.to_str().ok()?).ok()
+}
+
 fn fault_of_date(call: &Call) -> Option<&'static str> {
-    let date = httpdate::parse_http_date(call.head.headers.get(header::DATE)?.to_str().ok()?).ok()?;
+    let headers = &call.head.headers;
+    let date = parse_date(headers.get(oncekv_api::DATE).or(headers.get(header::DATE))?)?;
     if date < call.arrived - ATTEMPTS_WITHIN {
         return Some("the Date is over five minutes old, so another attempt may have been applied and forgotten");
     }

@@ -144,9 +144,11 @@ fn a_body_with_the_same_checksum_is_no_repeat() {
 #[test]
 fn a_keyed_write_that_is_dated_ahead_is_refused() {
     let cluster = Cluster::start("--nodes 1");
-    let headers = [("Idempotency-Key", "once"), ("Date", "Fri, 31 Dec 9999 23:59:59 GMT")];
-    let answer = cluster.node(1).send("PUT", &kv("k"), &headers, b"x");
-    assert_eq!((answer.status, answer.header("oncekv-now").is_empty()), (400, false));
+    for name in ["Date", "Oncekv-Date"] {
+        let headers = [("Idempotency-Key", "once"), (name, "Fri, 31 Dec 9999 23:59:59 GMT")];
+        let answer = cluster.node(1).send("PUT", &kv("k"), &headers, b"x");
+        assert_eq!((answer.status, answer.header("oncekv-now").is_empty()), (400, false), "{name}");
+    }
 }
 
 #[test]

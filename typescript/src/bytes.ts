@@ -1,0 +1,21 @@
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+/** Text is stored as UTF-8. */
+export type Value = string | Uint8Array;
+
+/** Always a copy, since a caller may change its array while an attempt is under way. */
+export function toBytes(value: Value): Bytes {
+  return typeof value === "string" ? new TextEncoder().encode(value) : new Uint8Array(value);
+}
+
+/** Keeps a byte order mark, and throws a `TypeError` for what is not UTF-8. So the text gives the same bytes again. */
+export function toText(bytes: Uint8Array): string {
+  return new TextDecoder("utf-8", { ignoreBOM: true, fatal: true }).decode(bytes);
+}
+
+export function join(parts: Value[]): Bytes {
+  const arrays = parts.map((part) => (typeof part === "string" ? toBytes(part) : part));
+  const whole = new Uint8Array(arrays.reduce((sum, array) => sum + array.length, 0));
+  arrays.reduce((at, array) => (whole.set(array, at), at + array.length), 0);
+  return whole;
+}
