@@ -17,14 +17,14 @@ const PORT: u16 = 17400;
 const S3_PORT_OFFSET: u16 = 1000;
 
 /// Options of `oncekv bench`. Each load runs with plain links and with TLS.
-const LOADS: [&str; 16] = [
+const LOADS: [&str; 17] = [
     "--workload=autosave --text=crates",
     "--workload=autosave --text=crates --rate=2000",
     "--workload=autosave --text=crates --edits",
-    "--workload=autosave --text=crates --plain-http",
+    "--workload=autosave --text=crates --plain-http --whole",
     "--workload=autosave --text=crates --s3",
     "--workload=half-text --text=crates",
-    "--workload=half-text --text=crates --plain-http",
+    "--workload=half-text --text=crates --plain-http --whole",
     "--workload=documents",
     "--workload=documents --plain-http",
     "--workload=documents --s3",
@@ -33,6 +33,7 @@ const LOADS: [&str; 16] = [
     "--size=8KiB --exactly-once",
     "--size=8KiB --plain-http",
     "--size=8KiB --s3",
+    "--size=150KB --mix=put=1,get=1 --plain-http",
     "--size=1MB --plain-http",
 ];
 const EACH_LOAD: &str = "--sessions=1000 --load=50MB --steady=1GB --duration=2s --workers=128 --timeout=60s";
