@@ -66,6 +66,9 @@ pub const CONTENT_TYPE: &str = "content-type";
 /// A cluster's id. An answer names the node's own. A request may name the one that it is meant for, and others refuse it.
 pub const CLUSTER: &str = "oncekv-cluster";
 
+/// On an answer: the [names](RouteHints::names) of nodes that have fallen silent or are down, with commas between.
+pub const MISSING: &str = "oncekv-missing";
+
 /// The cluster's time of day, like a `Date`. It comes with routes, and with the refusal of a write whose own is too old.
 pub const NOW: &str = "oncekv-now";
 /// On the answer to a write, and with routes, if the request came through a proxy. A refusal speaks only for the copy that it answers.
@@ -235,6 +238,9 @@ pub struct RouteHints {
     /// The zone at each of the routes' URLs that has one.
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub zones: std::collections::BTreeMap<String, String>,
+    /// The node's name at each of the routes' URLs. Nodes before release 0.7 leave them out.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub names: std::collections::BTreeMap<String, String>,
     /// Drawn at random by the process that answers. Nodes before release 0.6 leave it out, as they do the next.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub process: Option<String>,

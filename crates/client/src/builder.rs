@@ -117,6 +117,7 @@ impl Builder {
         let routes = Mutex::new(Routes::new(endpoints, secure, self.zone));
         let (cluster, follows_routes, is_behind_proxy, active_format, clock, hot, slow_uploads) = Default::default();
         Ok(Client(Arc::new(Transport {
+            named: Default::default(),
             pool,
             authorization,
             timeout: self.timeout,

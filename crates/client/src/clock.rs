@@ -13,7 +13,7 @@ use http::{HeaderMap, HeaderValue};
 use oncekv_api::{IDEMPOTENCY_KEY, NOW};
 use oncekv_types::Brief;
 use std::{
-    sync::{Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard},
     time::{Duration, SystemTime},
 };
 
@@ -54,7 +54,7 @@ impl Clock {
 
 impl Transport {
     /// A stream may not give its bytes a second time, so its first attempt must not be refused for our clock.
-    pub async fn set_clock_for(&self, url: &Url, call: &Call) -> Result<(), Setback> {
+    pub async fn set_clock_for(self: &Arc<Self>, url: &Url, call: &Call) -> Result<(), Setback> {
         if matches!(call.body, Payload::Streamed { .. }) && self.clock.reading().is_none() {
             match self.ask(url, ASK).await {
                 Err(Setback::InDoubt(why) | Setback::Gateway(why)) => return Err(Setback::Unreachable(why)),

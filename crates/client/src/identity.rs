@@ -17,7 +17,7 @@ use crate::{
 };
 use http::{HeaderMap, HeaderValue, Method};
 use oncekv_api::{CLUSTER, RouteHints};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::time::timeout;
 
 /// The routes of no keys, since only the cluster's id is wanted.
@@ -103,7 +103,7 @@ impl Transport {
     }
 
     /// Succeeds if the node is ours, which it may have to ask. False while this client has yet to hear of any cluster.
-    pub async fn vet(&self, url: &Url) -> Result<bool, Setback> {
+    pub async fn vet(self: &Arc<Self>, url: &Url) -> Result<bool, Setback> {
         let membership = *self.routes().membership(url);
         match membership {
             Membership::Checks => return Ok(true),

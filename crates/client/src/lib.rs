@@ -38,8 +38,8 @@
 //! remembered for five minutes. Attempts that follow one with an unknown outcome end four minutes after that began, since
 //! a later one could take effect a second time.
 //!
-//! A node that goes silent, as when its machine is destroyed, is given up on after about 0.6 s. What was waiting for
-//! it is then tried again or fails, by those same rules.
+//! A node that goes silent, as when its machine is destroyed, is given up on after about 0.2 s by a request that may be
+//! tried again, and after 0.6 s by any other, which then fails. A get that a follower keeps waiting goes to the leader too.
 
 #![warn(missing_docs)]
 
@@ -57,6 +57,7 @@ mod error;
 #[doc(hidden)]
 pub mod file;
 mod formats;
+mod health;
 mod identity;
 mod lanes;
 mod lookups;

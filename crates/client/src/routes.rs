@@ -1,8 +1,8 @@
 //! Which node to ask. Everything here is a hint, since any node answers any request.
 
-use crate::{builder::origin, identity::Membership, window::Window};
+use crate::{builder::origin, health::Health, identity::Membership, window::Window};
 use oncekv_api::{RouteHints, encode, unescape};
-use oncekv_types::MAX_KEY_BYTES;
+use oncekv_types::{Hedges, MAX_KEY_BYTES};
 use rand::seq::IteratorRandom;
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -16,8 +16,9 @@ use std::{
 const FRESH_FOR: Duration = Duration::from_secs(3);
 /// Or this often, after a sign of trouble.
 const SUSPECT_FRESH_FOR: Duration = Duration::from_millis(200);
-const SHUN_FOR: Duration = Duration::from_secs(2);
 const MAX_LOOKUPS: usize = 4;
+/// With three zones, one of so many is likely to have outlived the loss of one.
+const MOST_OTHERS: usize = 3;
 
 pub(crate) type Url = Arc<str>;
 
@@ -49,11 +50,7 @@ impl Route {
 
 #[derive(Default)]
 struct Node {
-    answered: Option<Instant>,
-    failed: Option<Instant>,
-    probed: bool,
-    /// It fails probes that others answer.
-    silent: bool,
+    health: Health,
     is_in_own_zone: bool,
     membership: Membership,
     window: Arc<Window>,
@@ -67,13 +64,17 @@ pub(crate) struct Routes {
     by_start: BTreeMap<Vec<u8>, Route>,
     /// Every node heard of.
     nodes: HashMap<Url, Node>,
+    by_name: HashMap<String, Url>,
     lookups: Arc<()>,
+    pub hedges: Hedges,
 }
 
 pub(crate) struct Choice {
     pub url: Url,
     /// What a write must pass. A stand-in keeps writes waiting until their range has a leader, so it has one only while it is overloaded.
     pub window: Option<Arc<Window>>,
+    /// The leader, if this is a read that goes to another replica.
+    pub second: Option<Url>,
     _reader: Option<Arc<()>>,
 }
 
@@ -81,13 +82,14 @@ pub(crate) struct Choice {
 pub(crate) struct Lookup {
     /// For all that the old route covered, so that one answer has every part of a range that has split.
     pub path: String,
-    _slot: Arc<()>,
+    _slot: Option<Arc<()>>,
 }
 
 impl Routes {
     pub fn new(endpoints: Vec<Url>, secure: bool, zone: Option<String>) -> Self {
         let nodes = endpoints.iter().map(|url| (url.clone(), Node::default())).collect();
-        Self { endpoints, secure, zone, by_start: BTreeMap::new(), nodes, lookups: Arc::default() }
+        let (by_start, by_name, lookups, hedges) = Default::default();
+        Self { endpoints, secure, zone, by_start, nodes, by_name, lookups, hedges }
     }
 
     fn find_with_start(&mut self, key: &[u8]) -> Option<(&Vec<u8>, &mut Route)> {
@@ -106,7 +108,7 @@ impl Routes {
 
     pub fn choose_via(&mut self, via: Option<&Url>, key: Option<&str>, traffic: Traffic) -> Choice {
         match via.filter(|&url| self.nodes.contains_key(url) && self.is_well(url)) {
-            Some(url) => Choice { url: url.clone(), window: None, _reader: None },
+            Some(url) => Choice { url: url.clone(), window: None, second: None, _reader: None },
             None => self.choose(key, traffic),
         }
     }
@@ -118,6 +120,9 @@ impl Routes {
         let route = key.and_then(|key| self.find(key.as_bytes()));
         let reader = route.as_ref().filter(|_| reads).map(|route| route.readers.clone());
         let mut replicas = route.map(|route| route.replicas.clone()).unwrap_or_default();
+        let leader = replicas.first().filter(|_| reads).cloned();
+        // A follower that is late with a probe is passed over at once, since the leader must answer in any case.
+        replicas.retain(|url| !reads || leader.as_ref() == Some(url) || !self.is_probed(url));
         if reader.as_ref().is_some_and(|reader| Arc::strong_count(reader) > 2) && !replicas.is_empty() {
             let turn = rand::random_range(0..replicas.len());
             replicas.rotate_left(turn);
@@ -129,7 +134,7 @@ impl Routes {
         let is_first_choice = near.is_some() || replicas.first().is_none_or(|leader| *leader == url);
         let window =
             Some(&self.node(&url).window).filter(|it| !reads && (is_first_choice || it.is_overloaded())).cloned();
-        Choice { url, window, _reader: reader }
+        Choice { second: leader.filter(|leader| *leader != url), url, window, _reader: reader }
     }
 
     /// Whom to ask for a key's route. Only a member is sure to know who has replaced a `suspect` leader.
@@ -144,14 +149,25 @@ impl Routes {
     }
 
     fn is_well(&self, url: &Url) -> bool {
-        self.nodes.get(url).is_none_or(|node| !node.silent && node.failed.is_none_or(|at| at.elapsed() > SHUN_FOR))
+        self.nodes.get(url).is_none_or(|node| node.health.is_well())
+    }
+
+    fn is_probed(&self, url: &Url) -> bool {
+        self.nodes.get(url).is_some_and(|node| node.health.is_probed())
+    }
+
+    /// Whether a read that has waited for `first` since then may go to `second` too. If so, that counts as a hedge.
+    pub fn take_hedge(&mut self, first: &Url, since: Instant, second: &Url) -> bool {
+        let is_overloaded = [first, second].into_iter().any(|url| self.node(url).window.is_overloaded());
+        let is_sound = self.is_well(second) && !self.is_probed(second);
+        !self.health(first).has_answered_since(since) && is_sound && !is_overloaded && self.hedges.take()
     }
 
     fn any_node(&self) -> Url {
         let well = |url: &&Url| self.is_well(url);
         let url = self.endpoints.iter().find(well).or_else(|| self.nodes.keys().filter(well).choose(&mut rand::rng()));
         let longest_ago =
-            || self.nodes.iter().min_by_key(|(_, node)| (node.silent, node.failed)).expect("there is an endpoint").0;
+            || self.nodes.iter().min_by_key(|(_, node)| node.health.rank()).expect("there is an endpoint").0;
         url.unwrap_or_else(longest_ago).clone()
     }
 
@@ -171,9 +187,17 @@ impl Routes {
         &mut self.node(url).membership
     }
 
+    pub fn health(&mut self, url: &Url) -> &mut Health {
+        &mut self.node(url).health
+    }
+
+    pub fn url_of(&self, name: &str) -> Option<Url> {
+        self.by_name.get(name).cloned()
+    }
+
     pub fn shun(&mut self, url: &Url) {
         let node = self.node(url);
-        node.failed = Some(Instant::now());
+        node.health.note_failure();
         // Another may have its address by the time that it answers again.
         if node.membership != Membership::Foreign {
             node.membership = Membership::Unknown;
@@ -182,43 +206,33 @@ impl Routes {
 
     pub fn heard_from(&mut self, url: &Url) -> &Window {
         let node = self.node(url);
-        (node.answered, node.silent) = (Some(Instant::now()), false);
+        node.health.note_answer();
         &node.window
-    }
-
-    pub fn has_answered_since(&self, url: &Url, since: Instant) -> bool {
-        self.nodes.get(url).is_some_and(|node| node.answered >= Some(since))
     }
 
     /// Whether every node has just failed us, and none has ever answered.
     pub fn never_reached(&self) -> bool {
-        self.nodes.iter().all(|(url, node)| node.answered.is_none() && !self.is_well(url))
+        self.nodes.iter().all(|(url, node)| !node.health.has_ever_answered() && !self.is_well(url))
     }
 
-    /// Whether the node has answered nothing for that long, and it is the caller's turn to probe it.
-    pub fn begin_probe(&mut self, url: &Url, quiet: Duration) -> bool {
-        let node = self.node(url);
-        node.answered.is_none_or(|at| at.elapsed() >= quiet) && !std::mem::replace(&mut node.probed, true)
+    /// Whether to stop waiting for it. It may have been chosen for want of any other.
+    pub fn is_gone_beside_others(&self, url: &Url, heeds_hearsay: bool) -> bool {
+        let is_gone = |node: &Node| node.health.is_silent() || (heeds_hearsay && node.health.is_missing());
+        self.nodes.get(url).is_some_and(is_gone) && !self.others_than(url).is_empty()
     }
 
-    pub fn end_probe(&mut self, url: &Url) {
-        self.heard_from(url);
-        self.node(url).probed = false;
+    /// Whether it has let a probe wait for long, and another leads the key. Nobody may name a node that has no replica of it.
+    pub fn is_bypassed(&mut self, url: &Url, key: &str) -> bool {
+        self.health(url).is_overdue() && self.leader(key).is_some_and(|leader| leader != *url)
     }
 
-    pub fn mark_silent(&mut self, url: &Url) {
-        self.node(url).silent = true;
-    }
-
-    pub fn is_silent_beside_others(&self, url: &Url) -> bool {
-        self.nodes.get(url).is_some_and(|node| node.silent) && self.other_than(url).is_some()
-    }
-
-    /// Any that is neither silent nor another cluster's.
-    pub fn other_than(&self, url: &Url) -> Option<Url> {
-        let may_serve = |node: &Node| !node.silent && node.membership != Membership::Foreign;
+    /// A few that are neither silent, nor missing, nor another cluster's.
+    pub fn others_than(&self, url: &Url) -> Vec<Url> {
+        let may_serve = |node: &Node| {
+            !node.health.is_silent() && !node.health.is_missing() && node.membership != Membership::Foreign
+        };
         let others = self.nodes.iter().filter(|(other, node)| *other != url && may_serve(node));
-        others.choose(&mut rand::rng()).map(|(other, _)| other.clone())
+        others.map(|(other, _)| other.clone()).sample(&mut rand::rng(), MOST_OTHERS)
     }
 
     /// For a node that nobody probes any more. An endpoint begins afresh, or it would count as silent for ever.
@@ -226,6 +240,7 @@ impl Routes {
         *self.node(url) = Node::default();
         if !self.is_endpoint(url) {
             self.nodes.remove(url);
+            self.by_name.retain(|_, named| named != url);
             self.by_start.values_mut().for_each(|route| route.replicas.retain(|replica| replica != url));
         }
     }
@@ -235,24 +250,49 @@ impl Routes {
         if Arc::strong_count(&self.lookups) > MAX_LOOKUPS {
             return None;
         }
+        if let Some(route) = self.find(key.as_bytes()) {
+            if route.is_fresh(suspect) {
+                return None;
+            }
+            route.asked = Instant::now();
+        }
+        Some(Lookup { path: self.lookup_path(key), _slot: Some(self.lookups.clone()) })
+    }
+
+    /// The key's other replicas whose turn it is to be asked about a node that is late. They then check on their leader.
+    pub fn begin_inquiries(&mut self, key: &str, late: &Url) -> Vec<(Url, Lookup)> {
+        if !self.health(late).is_late() {
+            return Vec::new();
+        }
+        let mut others = self.find(key.as_bytes()).map(|route| route.replicas.clone()).unwrap_or_default();
+        others.retain(|url| url != late && self.is_well(url));
+        if others.is_empty() {
+            others = self.others_than(late);
+        }
+        others.retain(|other| self.health(late).begin_inquiry(other));
+        others.into_iter().map(|other| (other, Lookup { path: self.lookup_path(key), _slot: None })).collect()
+    }
+
+    fn lookup_path(&mut self, key: &str) -> String {
         // A range may end in the middle of a character, and a query can't.
         let text = |bound: &[u8]| str::from_utf8(bound).ok().filter(|text| text.len() <= MAX_KEY_BYTES).map(encode);
         let (start, end) = match self.find_with_start(key.as_bytes()) {
-            Some((_, route)) if route.is_fresh(suspect) => return None,
-            Some((start, route)) => {
-                route.asked = Instant::now();
-                (text(start), text(route.end.as_deref().unwrap_or_default()))
-            }
+            Some((start, route)) => (text(start), text(route.end.as_deref().unwrap_or_default())),
             None => (None, None),
         };
         let (start, end) = (start.unwrap_or_else(|| encode(key)), end.unwrap_or_else(|| encode([key, "\0"].concat())));
-        let path = format!("/v1/routes?start={start}&end={end}");
-        Some(Lookup { path, _slot: self.lookups.clone() })
+        format!("/v1/routes?start={start}&end={end}")
     }
 
     pub fn learn(&mut self, hints: RouteHints) {
         let near = hints.zones.iter().filter(|(_, zone)| Some(*zone) == self.zone.as_ref());
         let near = HashSet::<Url>::from_iter(near.filter_map(|(url, _)| origin(url).ok()));
+        for (url, name) in hints.names {
+            // A route that may not be followed has no replicas.
+            let is_used = hints.routes.iter().any(|route| route.replicas.contains(&url));
+            let url = origin(&url).ok().filter(|url| is_used && self.may_use(url));
+            self.by_name.extend(url.map(|url| (name, url)));
+        }
         for hint in hints.routes {
             let (Ok(start), Ok(end)) = (unescape(&hint.start), hint.end.as_deref().map(unescape).transpose()) else {
                 continue;
@@ -310,7 +350,7 @@ mod tests {
     fn an_endpoint_that_was_long_silent_is_tried_again() {
         let (routes, seed) = (&mut Routes::new(vec!["https://seed".into()], true, None), "https://seed".into());
         learn(routes, "", None, "https://b");
-        routes.mark_silent(&seed);
+        routes.health(&seed).mark_silent();
         routes.forget(&seed);
         for moved in ["https://a", "https://b", "https://c"] {
             routes.shun(&moved.into());

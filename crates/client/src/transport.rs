@@ -7,7 +7,7 @@ use crate::{
     payload::{Body, Payload, Progress, Stage},
     pool::{Alone, Answer, Failure, Pool, Sending},
     read::Hot,
-    routes::{Choice, Routes, Traffic, Url},
+    routes::{Choice, Lookup, Routes, Traffic, Url},
     setback::{Doubt, Setback, behind_proxy, is_from_node, is_verdict, speaks_for_one_copy},
     watch::{LOOK_EVERY, once_slow},
     window::Pass,
@@ -27,7 +27,10 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 
 pub const ANSWER_TIME: Duration = oncekv_types::timeouts::CLIENT_AWAITS_ANSWER;
 pub const LOOKUP_TIME: Duration = Duration::from_secs(1);
@@ -74,6 +77,8 @@ pub(crate) struct Transport {
     pub codings: crate::shorter::Codings,
     pub bases: crate::bases::Bases,
     pub sent_bytes: std::sync::atomic::AtomicU64,
+    /// A node has been named as missing.
+    pub named: Notify,
 }
 
 pub(crate) struct Call {
@@ -125,6 +130,11 @@ impl Call {
         self.method.is_safe()
     }
 
+    /// Whether a second copy costs no more than the first, and leaves nothing open.
+    fn is_get(&self) -> bool {
+        self.reads() && self.path.starts_with("/v1/kv/")
+    }
+
     fn traffic(&self) -> Traffic {
         match self.method {
             Method::PUT if self.body.size().is_none_or(|size| size >= UPLOAD_BYTES) => Traffic::Upload,
@@ -149,7 +159,7 @@ impl Arriving {
             Self::Streamed { body, transport, url, wait } => tokio::select! {
                 biased;
                 chunk = next_chunk(body) => chunk,
-                () = once_slow(|| transport.until_silent(url)) => Err(SILENT.into()),
+                () = once_slow(|| transport.until_gone(url, None, || false)) => Err(SILENT.into()),
                 () = async { sleep(transport.deadline.unwrap_or_default().saturating_add(*wait)).await },
                     if transport.deadline.is_some() => Err(PAST_DEADLINE.into()),
             },
@@ -230,10 +240,17 @@ impl Transport {
                 None if std::mem::take(&mut keeps_brief) => brief,
                 None => call.is_brief().then(|| self.clock.first_attempt()),
             };
+            let attempt = |url| self.attempt(url, call, began, (earlier, brief), may_have_twin, &finish);
+            let hedged = async {
+                match choice.second.as_ref().filter(|_| call.is_get()) {
+                    Some(second) => Box::pin(self.hedged(&choice.url, second, attempt)).await,
+                    None => attempt(&choice.url).await,
+                }
+            };
             let answer = tokio::select! {
                 biased;
                 () = until_too_old(earlier) => return Err(Error::OutcomeUnknown(TOO_OLD.into())),
-                answer = self.attempt(&choice.url, call, began, (earlier, brief), may_have_twin, &finish) => answer,
+                answer = hedged => answer,
             };
             match (pass, &answer) {
                 (Some(pass), Ok(_)) => pass.answered(),
@@ -295,6 +312,30 @@ impl Transport {
         }
     }
 
+    /// Makes a get's attempt at a follower. If that says nothing, it makes one at the leader too, and the first answer counts.
+    async fn hedged<'a, T, F: Future<Output = Result<T, Setback>>>(
+        self: &Arc<Self>,
+        follower: &'a Url,
+        leader: &'a Url,
+        attempt: impl Fn(&'a Url) -> F,
+    ) -> Result<T, Setback> {
+        let (began, delay) = (Instant::now(), self.routes().hedges.delay());
+        let hedge = async {
+            sleep(delay).await;
+            self.routes().take_hedge(follower, began, leader).then_some(())?;
+            // Later reads pass it over until it has answered this.
+            self.probe_if_quiet(follower, delay);
+            Some(Box::pin(attempt(leader)).await).filter(|answer| matches!(answer, Ok(_) | Err(Setback::Final(_))))
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = attempt(follower) => answer,
+            Some(answer) = hedge => answer,
+        };
+        self.routes().hedges.note_read(began.elapsed());
+        answer
+    }
+
     /// Chooses a node. A write that has to wait for that node's window follows its range meanwhile.
     async fn take_turn(self: &Arc<Self>, call: &Call, began: Instant) -> (Choice, Option<Pass>) {
         let choose = || self.routes().choose_via(call.via.as_ref(), call.key.as_deref(), call.traffic());
@@ -308,8 +349,14 @@ impl Transport {
                 let caller = scopeguard::guard((), |()| window.note_departure());
                 let entered = timeout(if is_overloaded { CROWD_LOOKS_EVERY } else { LOOK_EVERY }, &mut entering).await;
                 scopeguard::ScopeGuard::into_inner(caller);
-                if let Ok(pass) = entered {
-                    return (choice, Some(pass));
+                match entered {
+                    // Its turn has come because the writes before it have left.
+                    Ok(pass) if self.routes().is_gone_beside_others(&choice.url, true) => {
+                        pass.failed();
+                        return (choose(), None);
+                    }
+                    Ok(pass) => return (choice, Some(pass)),
+                    Err(_) => {}
                 }
                 if window.is_stuck(since) || began.elapsed() >= self.timeout {
                     return (choose(), None);
@@ -342,7 +389,7 @@ impl Transport {
             tokio::select! {
                 biased;
                 checks = timeout(ANSWER_TIME, ask) => checks.map_err(|_| Setback::Unreachable(LATE.into()))?,
-                () = once_slow(|| self.until_silent(url)) => Err(Setback::Unreachable(SILENT.into())),
+                () = once_slow(|| self.until_gone(url, call.key.as_deref(), || true)) => Err(Setback::Unreachable(SILENT.into())),
             }
         };
         let checks = self.is_vetted_for(url, call) || Box::pin(vet()).await?;
@@ -386,6 +433,7 @@ impl Transport {
             let is_unanswered = |()| !is_answering.load(Relaxed);
             // An upload may only be slow, so it is given up only for another attempt.
             let may_leave = |()| is_unanswered(()) && (size == 0 || began.elapsed() < self.timeout);
+            let leaves_freely = || (follows_leader && may_leave(())) || !is_connected.load(Relaxed);
             tokio::select! {
                 biased;
                 true = self.until_stalled(&progress, is_plain).map(is_unanswered) => Setback::InDoubt(LATE.into()),
@@ -393,7 +441,7 @@ impl Transport {
                     let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
                     Setback::InDoubt(why.into())
                 }
-                () = self.until_silent(url) => match is_connected.load(Relaxed) {
+                () = self.until_gone(url, call.key.as_deref(), leaves_freely) => match is_connected.load(Relaxed) {
                     true => Setback::InDoubt(SILENT.into()),
                     false => Setback::Unreachable(SILENT.into()),
                 },
@@ -423,8 +471,12 @@ impl Transport {
     pub fn refresh_route(self: &Arc<Self>, call: &Call, suspect: Option<&Url>) {
         let Some(key) = call.key.as_deref() else { return };
         let Some(lookup) = self.routes().begin_lookup(key, suspect.is_some()) else { return };
+        let informant = self.routes().informant(key, suspect);
+        self.look_up(informant, lookup);
+    }
+
+    pub fn look_up(self: &Arc<Self>, url: Url, lookup: Lookup) {
         let (transport, began) = (self.clone(), Instant::now());
-        let url = self.routes().informant(key, suspect);
         tokio::spawn(async move {
             let answer = timeout(LOOKUP_TIME, transport.ask(&url, &lookup.path)).await;
             let hints = answer.map(|answer| serde_json::from_slice(answer.ok()?.body()).ok());
@@ -435,7 +487,7 @@ impl Transport {
             match learnt {
                 Ok(true) => {}
                 // It is only busy, and writes that went round it would still end up there.
-                Err(_) if transport.routes().has_answered_since(&url, began) => {}
+                Err(_) if transport.routes().health(&url).has_answered_since(began) => {}
                 Ok(false) | Err(_) => transport.routes().shun(&url),
             }
             drop(lookup);
@@ -463,7 +515,7 @@ impl Transport {
     }
 
     /// The whole of a successful answer, from one attempt.
-    pub async fn ask(&self, url: &Url, path: &str) -> Result<Response<Bytes>, Setback> {
+    pub async fn ask(self: &Arc<Self>, url: &Url, path: &str) -> Result<Response<Bytes>, Setback> {
         let (request, _) = self.request(&Call::new(Method::GET, path.into()))?;
         let response = self.exchange(url, request, &Sending::default()).await?;
         let response = read_whole(response).await?;
@@ -471,7 +523,7 @@ impl Transport {
     }
 
     async fn exchange(
-        &self,
+        self: &Arc<Self>,
         url: &Url,
         request: Request<Body>,
         sending: &Sending,
@@ -491,7 +543,10 @@ impl Transport {
         if response.headers().contains_key(oncekv_api::PROXIED) {
             self.is_behind_proxy.store(true, Relaxed);
         }
-        self.routes().heard_from(url).note_round_trip(began.elapsed());
+        self.note_missing(response.headers());
+        let (mut routes, took) = (self.routes(), began.elapsed());
+        routes.heard_from(url).note_round_trip(took);
+        routes.health(url).note_round_trip(took);
         Ok(response)
     }
 }

@@ -1,17 +1,25 @@
 //! Notices that a node has gone silent, long before a request to it would time out.
 //!
 //! A destroyed machine closes no connections. So a node that keeps a request waiting, and has answered nothing else
-//! meanwhile, is probed. It counts as silent only if another node answers the same probe far sooner: a slow link, or a
-//! busy client, delays both.
+//! meanwhile, is probed. If the probe waits too, the key's other replicas are asked for its route. They then check on their
+//! leader, and their answers name it as *missing* once they replace it. That is enough to leave it, for a request that
+//! may be sent again.
+//!
+//! Any other request waits until the node is *silent*: another answers the same probe far sooner. A slow link, or a busy
+//! client, delays both.
 
 use crate::{
+    health::{LEAST_QUIET, MOST_QUIET},
     payload::Progress,
     routes::Url,
     transport::{ANSWER_TIME, Call, Transport},
 };
-use http::Method;
+use futures_util::future::select_all;
+use http::{HeaderMap, Method};
+use oncekv_api::MISSING;
 use std::{
     future::pending,
+    pin::pin,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,8 +29,6 @@ use std::{
 use tokio::time::{sleep, timeout};
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A node is probed once it has answered nothing for this long.
-const QUIET_FOR: Duration = Duration::from_millis(200);
 /// A node is given this long after the other's answer, and [`SLOWER_BY`] times as long as that took.
 const GRACE: Duration = Duration::from_millis(400);
 const SLOWER_BY: u32 = 4;
@@ -39,7 +45,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Each of the watches below begins only so. Few requests get that far, so the others don't carry its state about.
 pub async fn once_slow<F: Future>(watch: impl FnOnce() -> F) -> F::Output {
-    sleep(QUIET_FOR).await;
+    sleep(LEAST_QUIET).await;
     Box::pin(watch()).await
 }
 
@@ -50,7 +56,7 @@ impl Transport {
         while !is_plain.load(Relaxed) {
             sleep(SECOND).await;
         }
-        sleep(SECOND - QUIET_FOR).await;
+        sleep(SECOND - LEAST_QUIET).await;
         let _counted = (progress.bytes() > 0).then(|| self.slow_uploads.clone());
         let (mut taken, mut buffered, mut awaited) = (0, 0, SECOND);
         while awaited < ANSWER_TIME {
@@ -67,14 +73,43 @@ impl Transport {
         }
     }
 
-    /// For one who waits for `url`. It ends once that has gone silent.
-    pub async fn until_silent(self: &Arc<Self>, url: &Url) {
-        // It may have been chosen for want of any other.
-        while !self.routes().is_silent_beside_others(url) {
-            if self.routes().begin_probe(url, QUIET_FOR) {
-                tokio::spawn(probe(Arc::downgrade(self), url.clone()));
+    /// For one who waits for `url`. It ends once that is silent. If the caller `may_leave` at no cost, it also ends once
+    /// that is missing, or the key can do without it.
+    pub async fn until_gone(self: &Arc<Self>, url: &Url, key: Option<&str>, may_leave: impl Fn() -> bool) {
+        let began = Instant::now();
+        loop {
+            let named = pin!(self.named.notified());
+            let is_bypassed = || key.is_some_and(|key| self.routes().is_bypassed(url, key));
+            if self.routes().is_gone_beside_others(url, may_leave()) || (may_leave() && is_bypassed()) {
+                return;
             }
-            sleep(LOOK_EVERY).await;
+            // A node that is only slow keeps many waiting, and they must not all look and probe often.
+            let waited = LEAST_QUIET + began.elapsed();
+            let patience = self.routes().health(url).patience();
+            self.probe_if_quiet(url, patience.max(waited / 2).min(MOST_QUIET));
+            let inquiries = key.map(|key| self.routes().begin_inquiries(key, url));
+            inquiries.into_iter().flatten().for_each(|(other, lookup)| self.look_up(other, lookup));
+            let pause = if self.routes().health(url).is_probed() { waited / 16 } else { waited };
+            timeout(pause.clamp(LEAST_QUIET / 2, LOOK_EVERY), named).await.ok();
+        }
+    }
+
+    pub fn probe_if_quiet(self: &Arc<Self>, url: &Url, quiet: Duration) {
+        if self.routes().health(url).begin_probe(quiet) {
+            tokio::spawn(probe(Arc::downgrade(self), url.clone(), quiet));
+        }
+    }
+
+    /// Takes note of the nodes that an answer names as missing.
+    pub fn note_missing(self: &Arc<Self>, headers: &HeaderMap) {
+        let Some(names) = headers.get(MISSING).and_then(|names| names.to_str().ok()) else { return };
+        let mut routes = self.routes();
+        let mut urls = Vec::from_iter(names.split(',').filter_map(|name| routes.url_of(name.trim())));
+        urls.retain(|url| routes.health(url).note_named());
+        drop(routes);
+        for url in urls {
+            self.probe_if_quiet(&url, Duration::ZERO);
+            self.named.notify_waiters();
         }
     }
 
@@ -82,7 +117,7 @@ impl Transport {
     /// off from its peers.
     pub async fn until_deposed(self: &Arc<Self>, url: &Url, call: &Call, led_before: Option<Url>) {
         let leader = || call.key.as_deref().and_then(|key| self.routes().leader(key));
-        sleep(SUSPECT_AFTER - QUIET_FOR).await;
+        sleep(SUSPECT_AFTER - LEAST_QUIET).await;
         while !leader().is_some_and(|leader| leader != *url && (call.reads() || Some(leader) != led_before)) {
             self.refresh_route(call, Some(url));
             sleep(LOOK_EVERY).await;
@@ -90,7 +125,7 @@ impl Transport {
     }
 
     /// Ends only with an answer, of any kind but another cluster's.
-    async fn ping(&self, url: &Url) {
+    async fn ping(&self, url: &Url, pause: Duration) {
         let request = || self.request(&Call::new(Method::GET, "/healthz".into())).expect("the path is valid");
         while !self
             .pool
@@ -98,43 +133,48 @@ impl Transport {
             .await
             .is_ok_and(|it| self.note_answer(url, it.headers()).is_ok())
         {
-            sleep(GRACE / 2).await;
+            sleep(pause).await;
         }
     }
 }
 
-/// Goes on until the node answers, so that no request has to find out whether it is back.
-async fn probe(transport: Weak<Transport>, url: Url) {
-    for _ in 0..PROBES {
+/// Goes on until the node answers, so that no request has to find out whether it is back. It has been `quiet` already.
+async fn probe(transport: Weak<Transport>, url: Url, quiet: Duration) {
+    for round in 0..PROBES {
         let Some(transport) = transport.upgrade() else { return };
         let judge = async {
+            sleep(MOST_QUIET.saturating_sub(quiet)).await;
             loop {
                 let began = Instant::now();
                 // A busy node may answer other requests before it takes the probe's new connection.
                 if another_answers_far_sooner(&transport, &url).await
-                    && !transport.routes().has_answered_since(&url, began)
+                    && !transport.routes().health(&url).has_answered_since(began)
                 {
                     break;
                 }
             }
-            transport.routes().mark_silent(&url);
+            transport.routes().health(&url).mark_silent();
             pending().await
         };
+        let pause = if round == 0 { GRACE / 2 } else { SECOND };
         let answered = async {
-            tokio::select! { biased; () = transport.ping(&url) => {}, () = judge => {} }
+            tokio::select! { biased; () = transport.ping(&url, pause) => {}, () = judge => {} }
         };
         if timeout(PROBE_TIME, answered).await.is_ok() {
-            return transport.routes().end_probe(&url);
+            return transport.routes().health(&url).end_probe();
         }
     }
     transport.upgrade().inspect(|transport| transport.routes().forget(&url));
 }
 
 async fn another_answers_far_sooner(transport: &Transport, url: &Url) -> bool {
-    let Some(other) = transport.routes().other_than(url) else { return pending().await };
-    let began = Instant::now();
-    // That one may be gone too.
-    if timeout(GRACE, transport.ping(&other)).await.is_err() {
+    let (others, began) = (transport.routes().others_than(url), Instant::now());
+    if others.is_empty() {
+        return pending().await;
+    }
+    // They may be gone too.
+    if timeout(GRACE, select_all(others.iter().map(|other| Box::pin(transport.ping(other, GRACE / 2))))).await.is_err()
+    {
         return false;
     }
     sleep(GRACE + began.elapsed() * SLOWER_BY).await;

@@ -13,7 +13,7 @@ impl Gate {
     }
 
     fn outlook(&self) -> Outlook {
-        self.outlook.get().map(|outlook| *outlook.borrow()).unwrap_or_default()
+        self.outlook.get().map(|outlook| outlook.borrow().clone()).unwrap_or_default()
     }
 
     /// Call it before a request does anything that depends on [`Self::format`].
@@ -30,6 +30,13 @@ impl Gate {
 
     pub fn format(&self) -> Format {
         self.outlook().format
+    }
+
+    /// See [`Outlook::missing`]. `None` if no node is.
+    pub fn missing(&self) -> Option<http::HeaderValue> {
+        Some(self.outlook().missing)
+            .filter(|it| !it.is_empty())
+            .and_then(|it| http::HeaderValue::from_maybe_shared(it).ok())
     }
 
     pub fn encryption(&self) -> Encryption {

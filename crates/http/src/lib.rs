@@ -162,6 +162,9 @@ impl Api {
             }
             self.name_cluster(&mut reply);
             reply.headers_mut().extend(offer);
+            if route.is_some() {
+                self.name_missing(&mut reply);
+            }
             cors.into_iter().for_each(|cors| cors.add_to(reply.headers_mut()));
             reply
         })

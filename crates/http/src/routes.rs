@@ -4,7 +4,7 @@
 
 use crate::{Api, Call, body::Reply, failure::Failure, receive::now_header};
 use http::{HeaderMap, HeaderName, StatusCode};
-use oncekv_api::{CLUSTER, RouteHint, RouteHints};
+use oncekv_api::{CLUSTER, MISSING, RouteHint, RouteHints};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Error, Key, NodeId, Route, Space, Span};
 use std::{
@@ -24,6 +24,12 @@ impl Api {
     pub(crate) fn name_cluster(&self, reply: &mut Reply) {
         let id = self.cluster().map(|id| http::HeaderValue::from_bytes(&id).expect("it is only digits"));
         reply.headers_mut().extend(id.map(|id| (const { HeaderName::from_static(CLUSTER) }, id)));
+    }
+
+    /// A stranger is told no names.
+    pub(crate) fn name_missing(&self, reply: &mut Reply) {
+        let missing = self.gate.missing().filter(|_| reply.status() != StatusCode::UNAUTHORIZED);
+        reply.headers_mut().extend(missing.map(|names| (const { HeaderName::from_static(MISSING) }, names)));
     }
 
     pub(crate) fn check_cluster(&self, headers: &HeaderMap) -> Result<(), Failure> {
@@ -60,8 +66,10 @@ impl Api {
         let own_url = nodes.last().map(|own| own.http_url.clone());
         let nodes: HashMap<_, _> = nodes.iter().map(|node| (node.id(), node)).collect();
         let url = |node: NodeId| nodes.get(&node).map(|node| node.http_url.clone());
-        let voters = routes.iter().flat_map(|route| route.range.voters()).filter_map(|node| nodes.get(&node));
-        let zones = voters.filter(|it| !it.zone.is_empty()).map(|it| (it.http_url.clone(), it.zone.clone())).collect();
+        let voters = || routes.iter().flat_map(|route| route.range.voters()).filter_map(|node| nodes.get(&node));
+        let names = voters().map(|it| (it.http_url.clone(), it.name.clone())).collect();
+        let zones =
+            voters().filter(|it| !it.zone.is_empty()).map(|it| (it.http_url.clone(), it.zone.clone())).collect();
         let name = |bound: Key| bound.raw().strip_prefix(&[Space::User as u8]).map(oncekv_api::encode);
         let hint = |route: &Route| {
             let span = route.range.span.intersection(&allowed);
@@ -72,7 +80,7 @@ impl Api {
                 replicas: route.range.voters().filter_map(url).collect(),
             })
         };
-        Ok(RouteHints { routes: routes.iter().filter_map(hint).collect(), zones, own_url, ..own })
+        Ok(RouteHints { routes: routes.iter().filter_map(hint).collect(), zones, names, own_url, ..own })
     }
 }
 

@@ -5,12 +5,17 @@ use crate::{
     cx::Cx,
     env::{Env, PeerNews},
     recovery,
-    replicas::{Notice, Replicas, contest, open, outrun, presence, receive, settle, stalls::Stalls, tick::Ticker},
+    replicas::{
+        Notice, Replicas, contest, missing, open, outrun, presence, receive, settle,
+        stalls::Stalls,
+        tick::{self, Ticker},
+    },
     requests::{Requests, Services},
     stop::Stop,
     task::{Shared, Task},
     upkeep::{self, Orphans},
 };
+use bytes::Bytes;
 use oncekv_replication::Surroundings;
 use oncekv_service::NodeMetrics;
 use oncekv_storage::{
@@ -29,6 +34,8 @@ pub struct Core {
     orphans: Arc<Orphans>,
     ticker: Shared<Ticker>,
     stalls: Shared<Stalls>,
+    /// See [`missing::names`]. The flag says that they have changed.
+    missing: Shared<(Bytes, bool)>,
     stop: Option<Stop>,
     has_stopped: bool,
 }
@@ -80,6 +87,7 @@ impl Core {
             orphans,
             ticker: Shared::default(),
             stalls: Shared::default(),
+            missing: Shared::default(),
             stop: None,
             has_stopped: false,
         })
@@ -104,6 +112,7 @@ impl Core {
             [
                 env.store.wake_at(),
                 env.waiters.next_timer(),
+                env.peers.silences.next_look(),
                 replicas.holds.next_lapse(),
                 replicas.outrun.wake_at(),
                 stall,
@@ -113,6 +122,14 @@ impl Core {
             .flatten()
             .min()
         })
+    }
+
+    pub fn missing(&self) -> Bytes {
+        self.missing.with(|(names, _)| names.clone())
+    }
+
+    pub fn take_new_missing(&self) -> bool {
+        self.missing.with(|(_, is_new)| std::mem::take(is_new))
     }
 
     pub fn wants_log(&self) -> bool {
@@ -167,7 +184,7 @@ impl Core {
     }
 
     fn on_message(&self, from: NodeId, message: Message) -> Result<()> {
-        self.cx.env(|env| env.peers.on_message(from));
+        self.cx.env(|env| env.peers.silences.on_message(from));
         match message {
             Message::Ping { id, time, missed, is_empty, progress } => self.cx.env(|env| {
                 env.peers.set_empty(from, is_empty == Some(true));
@@ -223,6 +240,27 @@ impl Core {
         }
     }
 
+    /// What can't wait for a tick, once a peer has fallen silent or gone.
+    fn act_on_silences(&self, replicas: &mut Replicas, env: &mut Env) {
+        let is_hurried = env.look_for_silences() && env.peers.silences.is_hurried();
+        if is_hurried {
+            self.services.metrics.count(tick::seek_leaders(replicas, env));
+        }
+        let has_changed = env.peers.silences.take_change();
+        if has_changed {
+            env.waiters.end_hasty_calls(|node| env.peers.is_overdue(node));
+            env.waiters.on_news();
+        }
+        if is_hurried || has_changed {
+            self.name_missing(replicas, env);
+        }
+    }
+
+    fn name_missing(&self, replicas: &Replicas, env: &Env) {
+        let latest = missing::names(replicas, env);
+        self.missing.with(|(names, is_new)| *is_new |= std::mem::replace(names, latest) != *names);
+    }
+
     fn on_disk(&self, replicas: &mut Replicas, env: &mut Env, job: JobId, done: Done) -> Result<()> {
         let (synced, checkpointed) = (env.store.synced(), env.store.checkpointed());
         let marked = env.store.marked();
@@ -255,7 +293,7 @@ impl Core {
         env.peers.set_empty(env.id, replicas.iter().len() == 0);
         env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), entries_wait);
         let late = services.metrics.time(|watch| watch.on_tick(now, env.peers.tick(), env.peers.own().backlogged));
-        env.peers.note_lateness(late);
+        env.peers.silences.note_lateness(late);
         self.spread_peer_news(replicas, env);
         let needed_after = |range, bytes, env: &Env| services.snapshots.needed_after(range, bytes, &env.settings);
         services.metrics.count(self.ticker.with(|ticker| ticker.tick(replicas, env, needed_after))?);
@@ -264,7 +302,8 @@ impl Core {
         services.parts.on_tick(env);
         services.change_waits.on_tick(replicas, env);
         services.memory.on_tick(env);
-        services.router.on_tick();
+        env.located.clear();
+        self.name_missing(replicas, env);
         services.hot.on_tick(now);
         services.leader.on_tick(replicas, env);
         services.forwarder.on_tick(env);
@@ -285,6 +324,7 @@ impl Core {
             env.set_now(now);
             env.waiters.on_time(now.moment);
             receive::lapse_holds(replicas, env)?;
+            self.act_on_silences(replicas, env);
             let lacks_commits =
                 |replicas: &Replicas| self.services.inbox.with(|inbox| inbox.has_commits_beyond(replicas));
             self.stalls.with(|stalls| stalls.hand_over_if_stalled(replicas, env, lacks_commits));

@@ -79,9 +79,18 @@ impl Cx {
 
     /// Fails with [`Fail::Lost`] at the deadline, or as soon as the node is seen to be down.
     pub async fn call(&self, node: NodeId, op: Op, deadline: Moment) -> Served<Reply> {
+        self.call_with(node, op, deadline, false).await
+    }
+
+    /// The same, but it fails as soon as the node has become overdue.
+    pub async fn call_hastily(&self, node: NodeId, op: Op, deadline: Moment) -> Served<Reply> {
+        self.call_with(node, op, deadline, true).await
+    }
+
+    async fn call_with(&self, node: NodeId, op: Op, deadline: Moment, is_hasty: bool) -> Served<Reply> {
         let reply = self.env(|env| {
             let (id, hop) = env.start_call(node, op);
-            env.waiters.call(id, hop, deadline)
+            env.waiters.call(id, hop, deadline, is_hasty)
         });
         match reply.await {
             Err(_) | Ok(Ok(Reply::Lost)) => Err(Fail::Lost),

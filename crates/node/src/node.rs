@@ -102,7 +102,13 @@ impl Node {
             cluster_lead_ms: env.clock.time().0.saturating_sub(env.now.moment.0.as_millis() as u64),
             certainty: env.formats.certainty(env.settings.release.newest_format, env.now.moment),
             clock_correction_seconds: -env.clock_error_seconds(),
+            missing: self.core.missing(),
         })
+    }
+
+    /// Whether the outlook's missing nodes have changed. Clients should not wait a tick for that.
+    pub fn take_new_missing(&mut self) -> bool {
+        self.core.take_new_missing()
     }
 
     /// When its last absence ended. It takes no change that may have been sent before then.

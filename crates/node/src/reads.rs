@@ -53,7 +53,8 @@ pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
         let (replica, leader) = led.ok_or_else(|| env.elsewhere(&span.start))?;
         let (range, own) = (replica.range(), replica.read_state_for(span).map(|state| (env.id, state)));
         let two_suffice = leader != env.id && range.has_quorum(|node| node == leader || node == env.id);
-        let is_needed = |&node: &NodeId| node != env.id && (node == leader || !two_suffice) && env.peers.is_up(node);
+        let may_answer = |node| env.peers.is_up(node) && !env.peers.is_overdue(node);
+        let is_needed = |&node: &NodeId| node != env.id && (node == leader || !two_suffice) && may_answer(node);
         let mut awaited = range.voters().filter(is_needed).peekable();
         if awaited.peek().is_none() {
             let commit = confirmed_commit(range, own.as_slice()).ok_or_else(|| env.elsewhere(&span.start))?;

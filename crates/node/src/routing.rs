@@ -6,12 +6,13 @@ use crate::{
     replicas::{Replica, Replicas},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
+use futures_util::future::{Either, select};
 use oncekv_replication::Surroundings;
-use oncekv_service::Response;
-use oncekv_types::{Error, Generation, Key, Moment, NodeId, RangeId, Route, Term};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Error, Generation, Hedges, Key, Moment, NodeId, RangeId, Route, Span, Term};
 use oncekv_wire::{Op, Refusal, Reply};
 use rand::seq::IteratorRandom;
-use std::{collections::BTreeSet, time::Duration};
+use std::{pin::pin, time::Duration};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Who {
@@ -34,34 +35,29 @@ impl Lead {
         Some(Self { range: route.range.id, generation: route.range.generation, term: route.term, node: route.leader? })
     }
 
-    /// Whether this node, or the one on the way to it, is up, is neither quiet nor about to end, and still leads the key by the current route.
+    /// Whether this node, or the one on the way to it, is up, is neither overdue nor about to end, and still leads the key by the current route.
     pub fn stands(self, env: &Env, key: &Key) -> bool {
         env.routes.find(key).and_then(Self::of) == Some(self) && self.stays(env)
     }
 
     fn stays(self, env: &Env) -> bool {
         let hop = env.first_hop(self.node);
-        env.peers.vitals(hop).is_some_and(|vitals| !vitals.leaving || hop == env.id) && !env.peers.is_quiet(hop)
+        env.peers.vitals(hop).is_some_and(|vitals| !vitals.leaving || hop == env.id) && !env.peers.is_overdue(hop)
     }
 }
 
 pub struct Router {
     cx: Cx,
-    /// What has been asked after since the last tick: ranges by their first keys, and keys that have no route.
-    located: Shared<BTreeSet<Key>>,
+    hedges: Shared<Hedges>,
 }
 
 impl Router {
     pub fn new(cx: Cx) -> Self {
-        Self { cx, located: Shared::default() }
+        Self { cx, hedges: Shared::default() }
     }
 
     pub fn reads_here(&self, key: &Key) -> bool {
         self.cx.with(|replicas, env| reads_here(replicas, env, key))
-    }
-
-    pub fn on_tick(&self) {
-        self.located.with(BTreeSet::clear);
     }
 
     /// A node that is up, and that leads the key's range by the current route.
@@ -73,8 +69,7 @@ impl Router {
             if self.cx.now() >= deadline {
                 return Err(Error::Unavailable.into());
             }
-            let informants = self.cx.env(|env| informants(env, key));
-            self.cx.env(|env| self.locate(env, &informants, key));
+            self.cx.env(|env| seek_leader(env, key));
             self.cx.news().await;
         }
     }
@@ -87,8 +82,8 @@ impl Router {
         let unchanged = self.cx.env(|env| {
             let route = env.routes.find(key).filter(|route| Lead::of(route) == Some(tried))?;
             // The node that refused may be the last to know.
-            let other = route.range.nodes().filter(|&node| node != tried.node).choose(&mut env.rng);
-            Some(other.map(|node| self.locate(env, &[node], key)))
+            let others = route.range.nodes().filter(|&node| node != tried.node && !env.peers.is_quiet(node));
+            Some(others.choose(&mut env.rng).map(|node| locate(env, &[node], key)))
         });
         if unchanged.is_some() {
             self.cx.news().await;
@@ -100,12 +95,50 @@ impl Router {
     pub async fn call(&self, key: &Key, who: Who, deadline: Moment, op: Op) -> Served<(NodeId, Reply)> {
         let reader = self.cx.with(|replicas, env| (who == Who::Reader).then(|| any_reader(replicas, env, key)));
         if let Some(node) = reader.flatten() {
-            match self.cx.call(node, op.clone(), deadline).await {
+            match self.call_reader(key, node, deadline, &op).await {
                 Err(Fail::Lost | Fail::Refused(Refusal::Elsewhere(_))) => {}
-                other => return Ok((node, other?)),
+                other => return other,
             }
         }
         self.call_leader(key, deadline, || Ok(op.clone())).await
+    }
+
+    /// If the reader is a follower that says nothing, a get is sent to the leader too, and the first answer counts.
+    async fn call_reader(&self, key: &Key, node: NodeId, deadline: Moment, op: &Op) -> Served<(NodeId, Reply)> {
+        let (cx, began) = (&self.cx, self.cx.now());
+        let ask = async |node| Ok((node, self.call_unless_gone(key, node, deadline, op.clone()).await?));
+        if !matches!(op, Op::Client(Request::Get { .. } | Request::GetWithin { .. })) {
+            return ask(node).await;
+        }
+        let hedge = async {
+            cx.sleep_exactly(self.hedges.with(|hedges| hedges.delay())).await;
+            let leader = cx.with(|replicas, env| second_reader(replicas, env, key, node, began));
+            ask(leader.filter(|_| self.hedges.with(Hedges::take)).ok_or(Fail::Lost)?).await
+        };
+        let answer = match select(pin!(ask(node)), pin!(hedge)).await {
+            Either::Left((answer, _)) | Either::Right((answer @ (Ok(_) | Err(Fail::Disk(_))), _)) => answer,
+            Either::Right((Err(_), first)) => first.await,
+        };
+        self.hedges.with(|hedges| hedges.note_read(cx.now() - began));
+        answer
+    }
+
+    /// It fails with `Lost` once the node is overdue, and no longer leads the key.
+    async fn call_unless_gone(&self, key: &Key, node: NodeId, deadline: Moment, op: Op) -> Served<Reply> {
+        let is_gone = |env: &mut Env| {
+            let leader = env.routes.find(key).and_then(|route| route.leader);
+            if env.peers.is_quiet(node) && leader == Some(node) {
+                seek_leader(env, key);
+            }
+            env.peers.is_overdue(node) && leader != Some(node)
+        };
+        let gone = async {
+            while !self.cx.env(is_gone) {
+                self.cx.news().await;
+            }
+            Err(Fail::Lost)
+        };
+        select(pin!(self.cx.call(node, op, deadline)), pin!(gone)).await.factor_first().0
     }
 
     /// The same, with a call that is made anew for each try, once its leader is up.
@@ -117,7 +150,7 @@ impl Router {
     ) -> Served<(NodeId, Reply)> {
         loop {
             let lead = self.find_leader(key, deadline).await?;
-            match self.cx.call(lead.node, op()?, deadline + (ANSWER_WITHIN - FIND_WITHIN)).await {
+            match self.call_unless_gone(key, lead.node, deadline + (ANSWER_WITHIN - FIND_WITHIN), op()?).await {
                 Err(Fail::Lost | Fail::Refused(Refusal::Elsewhere(_))) => {
                     self.await_other_route(key, lead, deadline).await?;
                 }
@@ -143,26 +176,45 @@ impl Router {
         Err(if self.cx.env(|env| env.peers.is_up(node)) { Error::Unavailable } else { Error::ScanGone }.into())
     }
 
-    /// Serves [`Op::Locate`]. The caller asks only once a tick, so a range that has just split is given that long to elect its leader.
+    /// Serves [`Op::Locate`]. The caller asks only once a tick, so a range that is without its leader is given that long to elect one.
     pub async fn answer_locate(&self, key: &Key) -> Fail {
         let deadline = self.cx.now() + crate::TICK;
+        self.cx.env(|env| check_voters(env, &Span::only(key)));
         let is_electing = |env: &mut Env| {
-            env.routes.find(key).is_some_and(|route| route.leader.is_none() && route.range.member(env.id).is_some())
+            let is_unled = |route: &Route| route.leader.is_none_or(|leader| !answers(env, leader));
+            env.routes.find(key).is_some_and(|route| is_unled(route) && route.range.member(env.id).is_some())
         };
         while self.cx.env(is_electing) && self.cx.now() < deadline {
             self.cx.news().await;
         }
         self.cx.elsewhere(key)
     }
+}
 
-    /// Asks the nodes for their route. Requests for one range share one inquiry a tick. A key with no route shares
-    /// none, since its neighbours' inquiries may never end.
-    fn locate(&self, env: &mut Env, nodes: &[NodeId], key: &Key) {
-        let subject = env.routes.find(key).map_or(key, |route| &route.range.span.start).clone();
-        if !nodes.is_empty() && self.located.with(|located| located.insert(subject)) {
-            nodes.iter().for_each(|&node| _ = env.call(node, Op::Locate(key.clone())));
-        }
+/// Asks for the key's route. Members that are asked check on its leader, and replace one that has fallen silent.
+pub fn seek_leader(env: &mut Env, key: &Key) {
+    let informants = informants(env, key);
+    locate(env, &informants, key);
+}
+
+/// Whoever asks for these routes may have waited in vain for a voter. Only a fellow member can replace it or name it.
+pub fn check_voters(env: &mut Env, span: &Span) {
+    let own = env.routes.overlapping(span).filter(|route| route.range.member(env.id).is_some());
+    Vec::from_iter(own.flat_map(|route| route.range.voters())).into_iter().for_each(|voter| env.peers.check(voter));
+}
+
+/// Asks the nodes for their route. Requests for one range share one inquiry a tick. A key with no route shares
+/// none, since its neighbours' inquiries may never end.
+fn locate(env: &mut Env, nodes: &[NodeId], key: &Key) {
+    let subject = env.routes.find(key).map_or(key, |route| &route.range.span.start).clone();
+    if !nodes.is_empty() && env.located.insert(subject) {
+        nodes.iter().for_each(|&node| _ = env.call(node, Op::Locate(key.clone())));
     }
+}
+
+/// Whether it, or the node on the way to it, is up and is not quiet.
+fn answers(env: &Env, node: NodeId) -> bool {
+    env.peers.is_up(env.first_hop(node)) && !env.peers.is_quiet(env.first_hop(node))
 }
 
 /// The client's answer within a peer's reply.
@@ -179,21 +231,30 @@ fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<Lead> {
     let lead = Lead::of(env.routes.find(key)?)?;
     env.peers.watch(lead.node);
     let deposed = lead.node == env.id && !replicas.get(lead.range).is_some_and(|own| own.group().is_leader());
-    (lead.stays(env) && !deposed).then_some(lead)
+    (lead.stays(env) && answers(env, lead.node) && !deposed).then_some(lead)
 }
 
-/// Whom to ask for the key's route: a member, or all if it has no leader, and now and then any node too, in case all the members have changed.
+/// Whom to ask for the key's route: a member, or all if it has no leader that answers, and now and then any node too, in case all the members have changed.
 fn informants(env: &mut Env, key: &Key) -> Vec<NodeId> {
     let members = env.routes.find(key).into_iter().flat_map(|route| route.range.nodes());
     let members: Vec<_> = members.filter(|&node| node != env.id).collect();
     members.iter().for_each(|&node| env.peers.watch(node));
-    let mut up = Vec::from_iter(members.into_iter().filter(|&node| env.peers.is_up(node)));
+    let mut up = Vec::from_iter(members.into_iter().filter(|&node| env.peers.is_up(node) && !env.peers.is_quiet(node)));
     let member = up.iter().copied().choose(&mut env.rng);
     let anyone = env.peers.iter().map(|(node, _)| node).choose(&mut env.rng);
     // Just after a split, a member that has yet to apply it would answer at once, with the route from before.
-    let is_unled = env.routes.find(key).is_some_and(|route| route.leader.is_none());
+    let is_unled = env.routes.find(key).is_some_and(|route| route.leader.is_none_or(|it| !answers(env, it)));
     up.retain(|&node| is_unled || Some(node) == member);
     up.into_iter().chain(anyone.filter(|_| member.is_none() || env.peers.tick().is_multiple_of(4))).collect()
+}
+
+/// For a get that has waited for `first` since then. A follower's answer needs the leader anyway, and a node that has sent
+/// anything meanwhile is only busy.
+fn second_reader(replicas: &Replicas, env: &mut Env, key: &Key, first: NodeId, since: Moment) -> Option<NodeId> {
+    let leader = known_leader(replicas, env, key)?.node;
+    let has_room = env.peers.vitals(leader).is_some_and(|vitals| !vitals.backlogged) && env.peers.is_prompt(leader);
+    let is_silent = first != env.id && !env.peers.silences.has_heard_since(first, since);
+    (leader != first && has_room && is_silent).then_some(leader)
 }
 
 fn any_reader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<NodeId> {
@@ -202,7 +263,7 @@ fn any_reader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<NodeId> {
     }
     let voters: Vec<_> = env.routes.find(key)?.range.full_voters().filter(|&node| node != env.id).collect();
     voters.iter().for_each(|&node| env.peers.watch(node));
-    let prompt = voters.into_iter().filter(|&node| env.peers.is_prompt(node));
+    let prompt = voters.into_iter().filter(|&node| env.peers.is_prompt(node) && !env.peers.is_quiet(node));
     let (near, far): (Vec<_>, _) = prompt.partition(|&node| env.is_in_own_zone(node));
     if near.is_empty() { far } else { near }.into_iter().choose(&mut env.rng)
 }

@@ -75,13 +75,18 @@ impl Election {
         self.stand_at = None;
     }
 
-    /// For any other tick. Returns whether its turn has come.
-    pub fn tick_without_leader(&mut self, raft: &mut Consensus, around: &impl Surroundings) -> bool {
-        let now = around.tick();
+    /// For any other tick.
+    pub fn tick_without_leader(&mut self, raft: &mut Consensus, now: u64) {
         if self.led_term > self.vacant_term && now.is_multiple_of(REMIND_TICKS) {
             self.announce_resignation(raft);
         }
-        now >= *self.stand_at.get_or_insert(now + turn(raft, around) * TURN_TICKS)
+    }
+
+    /// The turns begin when this is first asked.
+    pub fn is_its_turn(&mut self, raft: &Consensus, around: &impl Surroundings) -> bool {
+        // Saves wait while a leader is being replaced, and the voter before this one may be unable to stand.
+        let (now, turn_ticks) = (around.tick(), if self.leader(raft).is_some() { 1 } else { TURN_TICKS });
+        now >= *self.stand_at.get_or_insert(now + turn(raft, around) * turn_ticks)
     }
 
     /// Stands, if it could win and is not standing aside.

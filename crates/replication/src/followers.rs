@@ -284,7 +284,8 @@ impl Followers {
     ) -> Option<NodeId> {
         let staying = raft.others().into_iter().filter(|member| member.role.stays()).map(|member| member.node);
         let has_all = |node| self.current_state(raft, node) == Some(FollowerState::Sound);
-        let fit = staying.filter(|&node| around.is_able(node) && has_all(node) && willing(node));
+        let fit =
+            staying.filter(|&node| around.is_able(node) && !around.is_overdue(node) && has_all(node) && willing(node));
         fit.max_by_key(|&node| (raft.matched(node), ticket(raft.range().id, node)))
     }
 

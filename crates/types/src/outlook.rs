@@ -2,7 +2,7 @@
 
 use crate::{Encryption, Format};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outlook {
     /// The active one.
     pub format: Format,
@@ -12,6 +12,8 @@ pub struct Outlook {
     pub clock_correction_seconds: i64,
     /// The [cluster's time](crate::ClusterTime), less the node's [own](crate::Moment).
     pub cluster_lead_ms: u64,
+    /// The names of the nodes that clients should go round, with commas between.
+    pub missing: bytes::Bytes,
 }
 
 /// How sure a node is of the active format. Its own disk may be from before an upgrade.
@@ -32,6 +34,7 @@ impl Default for Outlook {
             encryption: Encryption::Optional,
             clock_correction_seconds: 0,
             cluster_lead_ms: 0,
+            missing: bytes::Bytes::new(),
         }
     }
 }

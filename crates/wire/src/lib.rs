@@ -289,6 +289,16 @@ impl Message {
         }
     }
 
+    /// Whether its receiver will answer, if it runs. A ping is left out.
+    pub fn asks_for_answer(&self) -> bool {
+        match self {
+            Self::Call { op, .. } => !matches!(op, Op::Withdraw(_) | Op::Backlogged),
+            Self::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) => !entries.is_empty(),
+            Self::Group(GroupMessage { body: Body::TakeOver, .. }) | Self::PassOn { .. } => true,
+            _ => false,
+        }
+    }
+
     /// Roughly its size on the wire.
     pub fn weight_bytes(&self) -> u64 {
         /// What an append or its acknowledgement takes beside its entries, and an entry beside its command and value.

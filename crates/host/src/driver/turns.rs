@@ -80,6 +80,9 @@ impl Loop {
                 outlook.send_replace(self.node.outlook());
             }
             let effects = self.node.flush(now)?;
+            if self.node.take_new_missing() {
+                outlook.send_replace(self.node.outlook());
+            }
             if self.node.back_at() > *back_at.borrow() {
                 back_at.send_replace(self.node.back_at());
             }

@@ -83,6 +83,8 @@ pub struct Env {
     pub waiters: Waiters,
     pub change_waiters: ChangeWaiters,
     pub read_rounds: ReadRounds,
+    /// What has been asked after since the last tick: ranges by their first keys, and keys that have no route.
+    pub located: BTreeSet<Key>,
     pub waits: Waits,
     pub past_dates: past_dates::PastDates,
     pub formats: FormatKeeper,
@@ -135,6 +137,7 @@ impl Env {
             waiters,
             change_waiters: ChangeWaiters::default(),
             read_rounds: ReadRounds::default(),
+            located: BTreeSet::new(),
             waits: Waits::default(),
             past_dates,
             formats,
@@ -149,6 +152,7 @@ impl Env {
     pub fn set_now(&mut self, now: Now) {
         self.now = now;
         self.clock.advance(now.moment);
+        self.peers.silences.set_now(now.moment);
         if self.clock.has_lead_leapt(now.unix_ms) {
             self.store.request_checkpoint();
         }
@@ -301,7 +305,7 @@ impl Env {
         let old_leader = self.routes.find(&route.range.span.start).and_then(|old| old.leader);
         if self.routes.learn(route) {
             if let Some(deposed) = old_leader.filter(|&old| route.leader.is_some_and(|new| new != old)) {
-                self.peers.on_deposed(deposed);
+                self.peers.silences.on_deposed(deposed);
             }
             self.lasting_routes.learn(&mut self.store.0, &route.range);
             self.waiters.on_news();
@@ -349,6 +353,17 @@ impl Env {
     /// A refusal that says where the key may be.
     pub fn elsewhere(&self, key: &Key) -> Fail {
         Fail::Refused(Refusal::Elsewhere(self.routes.find(key).cloned().map(Box::new)))
+    }
+
+    /// Probes the peers that owe an answer, if it is time to [look](silence). Returns whether it was.
+    pub fn look_for_silences(&mut self) -> bool {
+        let Some(silent) = self.peers.silences.look() else { return false };
+        for node in silent {
+            // It needs no task or disk. A ping would not do, since what is counted from pongs relies on their pace.
+            let id = self.unique();
+            self.peers.send(node, Message::Call { id, op: Op::ReadStates(Vec::new()) });
+        }
+        true
     }
 
     /// Starts a call, to this node or another. Unless someone waits for the id, only a route in the answer is heeded.

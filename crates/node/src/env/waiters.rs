@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 struct Call {
     node: NodeId,
     deadline: Moment,
+    /// It is lost as soon as its node is overdue.
+    is_hasty: bool,
     reply: Sender<Result<Reply, Refusal>>,
 }
 
@@ -69,8 +71,18 @@ impl Waiters {
         self.news.clear();
     }
 
-    pub fn call(&mut self, id: Unique, node: NodeId, deadline: Moment) -> Receiver<Result<Reply, Refusal>> {
-        channel(|reply| _ = self.calls.insert(id, Call { node, deadline, reply }))
+    pub fn call(
+        &mut self,
+        id: Unique,
+        node: NodeId,
+        deadline: Moment,
+        is_hasty: bool,
+    ) -> Receiver<Result<Reply, Refusal>> {
+        channel(|reply| _ = self.calls.insert(id, Call { node, deadline, is_hasty, reply }))
+    }
+
+    pub fn end_hasty_calls(&mut self, is_overdue: impl Fn(NodeId) -> bool) {
+        self.calls.retain(|_, call| !(call.is_hasty && is_overdue(call.node)));
     }
 
     pub fn on_return(&mut self, id: Unique, result: Result<Reply, Refusal>) {

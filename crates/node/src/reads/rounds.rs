@@ -27,7 +27,7 @@ pub async fn run(cx: Cx) -> Served<()> {
     let mut open = cx.env(|env| env.read_rounds.take());
     open.sort_by_key(|question| question.range.id);
     let (cx, deadline) = (&cx, cx.now() + FIND_WITHIN / 2);
-    let ask = |(node, ranges)| async move { (node, cx.call(node, Op::ReadStates(ranges), deadline).await) };
+    let ask = |(node, ranges)| async move { (node, cx.call_hastily(node, Op::ReadStates(ranges), deadline).await) };
     let (first, mut spare) = cx.env(|env| plan(env, &open));
     let mut answers = FuturesUnordered::from_iter(first.into_iter().map(ask));
     let mut late = pin!(cx.sleep_exactly(LATE_AFTER));

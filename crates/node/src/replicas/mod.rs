@@ -39,6 +39,7 @@ mod merged_histories;
 mod meter;
 mod mirror;
 mod missed;
+pub mod missing;
 pub mod moves;
 pub mod open;
 pub mod other_logs;

@@ -84,6 +84,9 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         let has_it = replica.group.committed() >= commit.index || replica.group.position(commit.index) == Some(commit);
         replica.has_caught_up |= has_it && replica.standing().takes_entries();
     }
+    if let (Body::Vote { pre: true, .. }, Some(leader)) = (&message.body, replica.group.leader()) {
+        env.peers.check(leader);
+    }
     match replica.group.receive(from, message, &env.peers) {
         Received::Done => {}
         Received::MustCopy => replicas.notify(Notice::Behind { range, leader: from }),

@@ -1,7 +1,9 @@
 //! What every replica does as time passes.
 
 use super::{
-    gaps, lost_receipts, membership, presence, salvage, spares,
+    gaps, lost_receipts, membership, presence,
+    replica::Replica,
+    salvage, spares,
     standing::Title,
     steer,
     table::{Notice, Replicas},
@@ -47,13 +49,12 @@ impl Ticker {
             self.routes_checked = changes.filter(|_| !membership::remove_obsolete(replicas, env));
         }
         let unproven = (now - std::mem::replace(&mut self.last_tick, now)).saturating_sub(LONGEST_TICK);
-        let may_stand = !env.peers.own().stopping && !env.peers.own().stalled;
         let (mut elections, mut retained_bytes, mut has_surge) = (Elections::default(), 0, false);
         let (mut led, mut busy, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
         let mut lagging = BTreeSet::new();
         for replica in replicas.iter_mut() {
             let range = replica.range().id;
-            let may_stand = may_stand && replica.standing().takes_entries();
+            let may_stand = may_stand(replica, env);
             if replica.group.tick(&env.peers, may_stand, &mut env.rng) == Ticked::StoodForElection {
                 elections.stood += 1;
             }
@@ -116,6 +117,22 @@ impl Ticker {
         presence::note(replicas, env)?;
         Ok(elections)
     }
+}
+
+fn may_stand(replica: &Replica, env: &Env) -> bool {
+    !env.peers.own().stopping && !env.peers.own().stalled && replica.standing().takes_entries()
+}
+
+/// The elections' part of a tick, for the time just after a peer has gone.
+pub fn seek_leaders(replicas: &mut Replicas, env: &mut Env) -> Elections {
+    let (mut stood, mut busy) = (0, Vec::new());
+    for replica in replicas.iter_mut() {
+        let may_stand = may_stand(replica, env);
+        stood += u64::from(replica.group.seek_leader(&env.peers, may_stand, &mut env.rng) == Ticked::StoodForElection);
+        busy.extend(replica.group.has_news().then_some(replica.range().id));
+    }
+    busy.into_iter().for_each(|range| replicas.touch(range));
+    Elections { stood, failovers: 0 }
 }
 
 fn trim_logs(

@@ -5,7 +5,7 @@ use crate::{
     cluster,
     env::Taken,
     mirror, purge, reads, recovery,
-    routing::{Who, response},
+    routing::{Who, check_voters, response},
     scans,
     scheduler::Caller,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served},
@@ -338,6 +338,7 @@ impl Services {
     /// A peer will wait for every node that is named here, so it gets no hearsay.
     fn routes(&self, caller: NodeId, span: &Span) -> Response {
         self.cx.env(|env| {
+            check_voters(env, span);
             let named =
                 env.peers.iter().filter(|&(node, _)| caller == env.id || !env.roll.is_hearsay(node, &env.peers));
             let nodes = named.map(|(_, info)| info).chain([&env.settings.info]).cloned().collect();

@@ -6,6 +6,7 @@ use crate::{
     cx::Cx,
     env::Env,
     replicas::{Replicas, outrun::Elsewhere},
+    routing::seek_leader,
     task::{Fail, Served, survive},
 };
 use futures_util::{
@@ -43,6 +44,9 @@ pub async fn settle(
     let verdict = async {
         cx.news().await;
         while !is_troubled() {
+            if cx.env(|env| env.peers.is_quiet(leader)) {
+                cx.env(|env| seek_leader(env, &key));
+            }
             cx.news().await;
         }
         ask().await
@@ -80,10 +84,10 @@ async fn ask_holder(cx: &Cx, sought: Sought, Elsewhere { commit, holder }: Elsew
 }
 
 fn answers(env: &Env, node: NodeId) -> bool {
-    env.peers.is_able(node) && !env.peers.is_quiet(node)
+    env.peers.is_able(node) && !env.peers.is_overdue(node)
 }
 
-/// Whether the leader is silent, is stalled or has been replaced.
+/// Whether the leader is overdue, is stalled or has been replaced.
 fn is_troubled(replicas: &Replicas, env: &Env, key: &Key, leader: NodeId, Sought { range, term, .. }: Sought) -> bool {
     // On a stalled node the route comes late, as the new leader's word waits behind its entries.
     let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == range && it.term > term)
@@ -101,8 +105,12 @@ async fn ask_members(
     bar: Option<(NodeId, ClusterTime)>,
     deadline: Moment,
 ) -> Served<Outcome> {
-    let mut pause = FIRST_PAUSE;
+    let route_term = || cx.env(|env| env.routes.find(key).map(|route| route.term));
+    let (mut pause, mut term) = (FIRST_PAUSE, route_term());
     while cx.now() < deadline {
+        if term <= Some(sought.term) {
+            cx.env(|env| seek_leader(env, key));
+        }
         let members = cx.env(|env| Vec::from_iter(env.routes.find(key).into_iter().flat_map(|it| it.range.nodes())));
         // One that this node was not pinging yet may still prove to be up.
         let mut is_open = cx.env(|env| {
@@ -125,8 +133,14 @@ async fn ask_members(
         if !is_open {
             break;
         }
-        cx.sleep_exactly(pause).await;
-        pause = TICK.min(2 * pause);
+        // A new leader is about to settle it.
+        let elected = async {
+            while route_term() == term {
+                cx.news().await;
+            }
+        };
+        select(pin!(cx.sleep_exactly(pause)), pin!(elected)).await;
+        pause = if std::mem::replace(&mut term, route_term()) == term { TICK.min(2 * pause) } else { FIRST_PAUSE };
     }
     Err(Error::OutcomeUnknown.into())
 }

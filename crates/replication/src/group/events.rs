@@ -2,7 +2,7 @@
 
 use super::{Group, Received, Ticked};
 use crate::{Parked, Proposal, Surroundings, inquiry::may_vouch};
-use oncekv_types::{Descriptor, LogIndex, NodeId, Position, ReplicaId, Term};
+use oncekv_types::{Descriptor, LogIndex, Member, NodeId, Position, ReplicaId, Term};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnation, Incarnations, LogState, RELAY_TERM};
 use rand::Rng;
 
@@ -36,11 +36,24 @@ impl Group {
             self.election.tick_with_leader(&self.raft);
             return Ticked::Quietly;
         }
+        self.election.tick_without_leader(&mut self.raft, around.tick());
+        self.seek_leader(around, may_stand, rng)
+    }
+
+    /// A tick with no leader does this. Call it in between too when a node has gone, so that its ranges' elections don't wait.
+    pub fn seek_leader(&mut self, around: &impl Surroundings, may_stand: bool, rng: &mut impl Rng) -> Ticked {
+        // The range takes no writes during a hand-over.
+        let is_successor = |member: &Member| self.raft.hands_over_to(member.replica);
+        if self.range().members.iter().any(|member| is_successor(member) && around.is_overdue(member.node)) {
+            self.raft.abort_handover();
+        }
+        if self.is_in_doubt() || self.is_leader() || self.keeps_leader(around) {
+            return Ticked::Quietly;
+        }
         if let Some((from, term, body)) = self.election.take_ignored_pre_vote(around.tick()) {
             self.on_election(from, term, body, around);
         }
-        let is_its_turn = self.election.tick_without_leader(&mut self.raft, around);
-        if is_its_turn && may_stand && self.stand(around) {
+        if self.election.is_its_turn(&self.raft, around) && may_stand && self.stand(around) {
             self.election.back_off(around.tick(), rng);
             return Ticked::StoodForElection;
         }

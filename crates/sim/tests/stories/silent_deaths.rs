@@ -2,7 +2,7 @@
 
 use crate::{fill, members, route, tell, version};
 use oncekv_service::{Order, Request};
-use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Epoch, Key};
 use oncekv_wire::{Message, Reply};
 use std::{cell::Cell, rc::Rc, time::Duration};
@@ -42,14 +42,80 @@ fn failovers(cluster: &Cluster) -> u64 {
 }
 
 #[test]
-fn no_save_through_a_live_node_waits_a_second_for_a_machine_that_has_lost_power() {
+fn no_save_through_a_live_node_waits_300_ms_for_a_machine_that_has_lost_power_even_after_a_hiccup() {
     tell(many_ranges(), |cluster| {
         spread(cluster);
+        for node in cluster.nodes() {
+            cluster.pause(node, ms(500), false);
+            cluster.sleep(ms(800));
+        }
+        cluster.sleep(secs(3));
         let [dead, ..] = members(cluster, &Load::key(0));
         let delay = cluster.dice.within(ms(300)..ms(700));
         cluster.after(delay, move |cluster| cluster.cut_power(dead));
         let slowest = slowest_save(cluster, &Vec::from_iter(cluster.nodes().filter(|&node| node != dead)));
-        assert!((ms(200)..secs(1)).contains(&slowest), "{slowest:?}");
+        assert!((ms(150)..=ms(300)).contains(&slowest), "{slowest:?}");
+    });
+}
+
+#[test]
+fn no_save_waits_for_a_tick_when_a_node_is_killed() {
+    tell(many_ranges(), |cluster| {
+        spread(cluster);
+        let [dead, ..] = members(cluster, &Load::key(0));
+        let delay = cluster.dice.within(ms(300)..ms(700));
+        cluster.after(delay, move |cluster| cluster.kill(dead));
+        let slowest = slowest_save(cluster, &Vec::from_iter(cluster.nodes().filter(|&node| node != dead)));
+        assert!(slowest <= ms(60), "{slowest:?}");
+    });
+}
+
+#[test]
+fn pauses_of_up_to_100_ms_under_load_cause_no_election() {
+    tell(many_ranges(), |cluster| {
+        spread(cluster);
+        for turn in 0..40 {
+            let time = cluster.dice.within(ms(20)..ms(100));
+            cluster.after(ms(150) * turn, move |cluster| cluster.pause(turn as usize % 5, time, false));
+        }
+        (0..3).for_each(|_| _ = slowest_save(cluster, &[0, 1, 2, 3, 4]));
+        assert_eq!(failovers(cluster), 0);
+    });
+}
+
+#[test]
+fn members_name_a_silent_node_to_clients_until_it_is_back_and_it_names_none_of_them() {
+    tell(Shape::default(), |cluster| {
+        let [leader, one, other] = members(cluster, "k");
+        let named = |cluster: &Cluster| [leader, one, other].map(|node| cluster.outlook(node).missing);
+        let name = format!("n{leader}");
+        cluster.isolate(leader, Cut::Drop);
+        version(cluster.put(one, "k", 2000));
+        assert_eq!(named(cluster)[1..], [&name[..]; 2]);
+        cluster.sleep(secs(5));
+        assert_eq!(named(cluster), ["", &name, &name]);
+        cluster.heal_network();
+        cluster.sleep(secs(3));
+        assert_eq!(named(cluster), [""; 3]);
+    });
+}
+
+#[test]
+fn a_get_that_is_passed_on_to_a_paused_follower_is_answered_by_the_leader() {
+    tell(many_ranges(), |cluster| {
+        spread(cluster);
+        let key = Load::key(0);
+        let all @ [_, follower, _] = members(cluster, &key);
+        let outsider = cluster.nodes().find(|node| !all.contains(node)).unwrap();
+        for turn in 0..400 {
+            if turn % 40 == 39 {
+                cluster.pause(follower, ms(100), false);
+            }
+            let began = cluster.now;
+            version(cluster.get(outsider, &key));
+            assert!(turn == 0 || cluster.now - began <= ms(25), "get {turn} took {:?}", cluster.now - began);
+            cluster.sleep(ms(if turn % 40 == 39 { 100 } else { 5 }));
+        }
     });
 }
 
@@ -114,7 +180,8 @@ fn nodes_that_keep_pausing_for_up_to_a_second_soon_cause_no_more_elections() {
             }
             failovers(cluster)
         };
-        assert_eq!(stutter(cluster, 5), stutter(cluster, 60));
+        // Patience grows only with the third pause of a node, since one hiccup must not slow the next failover.
+        assert_eq!(stutter(cluster, 15), stutter(cluster, 60));
     });
 }
 

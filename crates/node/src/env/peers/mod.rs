@@ -6,11 +6,7 @@
 mod lost_zones;
 mod unreported;
 
-use super::{
-    links::Links,
-    progress::OwnProgress,
-    silence::{Delays, Silence},
-};
+use super::{links::Links, progress::OwnProgress, silence::Silences};
 use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
 use oncekv_service::LossyLinks;
@@ -24,6 +20,8 @@ use unreported::Unreported;
 
 const PING_TICKS: u64 = 3;
 pub(super) const DOWN_AFTER_TICKS: u64 = 16;
+/// Or this soon, if it has been replaced as a leader meanwhile. That ends copies and scans, so a short pause must not.
+const DEPOSED_DOWN_AFTER: Duration = Duration::from_millis(300);
 /// How long a peer is still pinged after it was last needed.
 const WATCH_TICKS: u64 = 100;
 /// Enough for a round of questions about every range, and short enough to cover only the wait that the operator has seen.
@@ -65,7 +63,6 @@ struct Peer {
     least_serial: u64,
     /// What is to be sent to it waits for this node's disk.
     awaits_read: bool,
-    silence: Silence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,8 +92,7 @@ pub struct Peers {
     is_empty: bool,
     all: BTreeMap<NodeId, Peer>,
     links: Links,
-    /// How late this node's ticks have come.
-    lateness: Delays,
+    pub silences: Silences,
     pub progress: OwnProgress,
     /// Dead or stalled nodes that an operator is draining, as placement last said.
     given_up: Vec<NodeId>,
@@ -138,7 +134,7 @@ impl Surroundings for Peers {
     }
 
     fn is_overdue(&self, node: NodeId) -> bool {
-        self.all.get(&node).is_some_and(|peer| peer.silence.is_overdue(self.tick, self.lateness))
+        self.silences.is_overdue(node)
     }
 
     fn is_excused(&self, node: NodeId) -> bool {
@@ -179,7 +175,7 @@ impl Peers {
             is_empty: false,
             all,
             links: Links::default(),
-            lateness: Delays::default(),
+            silences: Silences::default(),
             progress: OwnProgress::default(),
             given_up: Vec::new(),
             excused: BTreeMap::new(),
@@ -288,14 +284,14 @@ impl Peers {
         &self.slow
     }
 
-    /// Whether it is up, and is not stalled, quiet or slow. It may be this node.
+    /// Whether it is up, and is not stalled, overdue or slow. It may be this node.
     pub fn is_prompt(&self, node: NodeId) -> bool {
-        self.is_able(node) && !self.is_quiet(node) && !self.slow.contains(&node)
+        self.is_able(node) && !self.is_overdue(node) && !self.slow.contains(&node)
     }
 
-    /// Whether it is prompt, and is not catching up.
+    /// Whether it is prompt, and is neither quiet nor catching up.
     pub fn is_fit_to_lead(&self, node: NodeId) -> bool {
-        self.is_prompt(node) && self.vitals(node).is_some_and(|vitals| !vitals.is_behind)
+        self.is_prompt(node) && !self.is_quiet(node) && self.vitals(node).is_some_and(|vitals| !vitals.is_behind)
     }
 
     pub fn is_silent_for(&self, node: NodeId, time: Duration) -> bool {
@@ -393,7 +389,10 @@ impl Peers {
 
     /// A message to a node with no known address is dropped.
     pub fn send(&mut self, to: NodeId, message: Message) {
-        if self.all.contains_key(&to) {
+        if let Some(peer) = self.all.get(&to) {
+            if peer.up && message.asks_for_answer() {
+                self.silences.expect(to);
+            }
             self.effects.push(Effect::Send { to, message });
         }
     }
@@ -441,6 +440,7 @@ impl Peers {
         } else {
             self.all.remove(&node);
             self.links.set_lossy(node, false);
+            self.silences.forget(node);
             self.effects.push(Effect::Forget(node));
             self.unsaved.insert(node);
         }
@@ -467,7 +467,7 @@ impl Peers {
         let peer = self.all.get_mut(&node).expect("only known peers are pinged");
         peer.ping_at = now + if peer.up { PING_TICKS } else { 1 + (now - peer.answered).min(40) / 20 };
         if peer.up {
-            peer.silence.on_ping(now);
+            self.silences.on_ping(node, now);
         }
         let is_missed = |peer: &Peer| !peer.up && now < peer.needed_until && now - peer.answered >= DOWN_AFTER_TICKS;
         let missed = if_any(self.all.iter().filter(|(_, peer)| is_missed(peer)).map(|(&node, _)| node));
@@ -541,7 +541,8 @@ impl Peers {
         let watched: Vec<_> =
             watched.map(|(&node, peer)| (node, peer.answered, peer.ping_at, peer.watched_until)).collect();
         for (node, answered, ping_at, watched_until) in watched {
-            if now - answered >= DOWN_AFTER_TICKS {
+            let is_given_up = self.is_up(node) && self.silences.is_deposed_and_silent_for(node, DEPOSED_DOWN_AFTER);
+            if now - answered >= DOWN_AFTER_TICKS || is_given_up {
                 self.lose(node);
             }
             if now > answered && (now - answered).is_multiple_of(ADDRESS_TICKS) {
@@ -628,6 +629,7 @@ impl Peers {
         let Some(peer) = self.all.get_mut(&from).filter(|peer| is_recent && id.serial >= peer.least_serial) else {
             return;
         };
+        self.silences.on_pong(from, id.serial);
         let old = std::mem::replace(&mut peer.vitals, vitals);
         if self.tick - peer.last_pong > BRIEF_ABSENCE_TICKS || !old.epoch.shares_folder_with(vitals.epoch) {
             peer.unreported.forget_room();
@@ -657,28 +659,27 @@ impl Peers {
 
     /// See [`super::silence`].
     pub fn is_quiet(&self, node: NodeId) -> bool {
-        self.all.get(&node).is_some_and(|peer| peer.silence.is_quiet(self.tick))
+        self.silences.is_quiet(node)
     }
 
-    /// Call each tick.
-    pub fn note_lateness(&mut self, late: Duration) {
-        self.lateness.note(self.tick, late.div_duration_f64(TICK) as u64);
-    }
-
-    pub fn on_message(&mut self, from: NodeId) {
-        self.all.entry(from).and_modify(|peer| peer.silence.on_message(self.tick));
-    }
-
-    /// One of its ranges has another leader. If it is quiet here too, nothing need wait for it any longer.
-    pub(super) fn on_deposed(&mut self, node: NodeId) {
-        if self.is_up(node) && self.is_quiet(node) {
-            self.lose(node);
+    /// Finds out soon whether a peer that is up still answers, since somebody else may have waited for it in vain.
+    pub fn check(&mut self, node: NodeId) {
+        if node != self.me && self.is_up(node) {
+            self.silences.check(node);
         }
+    }
+
+    /// Those that are overdue, or that have gone down and are still pinged. One that a peer reaches is not missed.
+    pub fn missed(&self) -> impl Iterator<Item = NodeId> {
+        let pinged = self.all.iter().filter(|(_, peer)| self.tick < peer.watched_until);
+        let is_down = |peer: &Peer| peer.has_been_able || self.tick - peer.answered >= DOWN_AFTER_TICKS;
+        let missed = pinged.filter(move |&(&node, peer)| if peer.up { self.is_overdue(node) } else { is_down(peer) });
+        missed.map(|(&node, _)| node).filter(|&node| self.go_between(node).is_none())
     }
 
     pub fn on_link_down(&mut self, node: NodeId) {
         if let Some(peer) = self.all.get_mut(&node) {
-            peer.silence.on_link_down();
+            self.silences.on_link_down(node);
             (peer.least_serial, peer.ping_at) = (self.tick + 1, if peer.up { 0 } else { peer.ping_at });
         }
         self.lose(node);
@@ -691,6 +692,7 @@ impl Peers {
         peer.up = false;
         if self.tick < peer.watched_until {
             tracing::info!(peer = peer.info.name, "a peer has stopped answering");
+            self.silences.hurry();
         }
     }
 
