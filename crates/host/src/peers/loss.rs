@@ -55,9 +55,13 @@ impl Loss {
         }
     }
 
+    pub fn is_lossy(&self) -> bool {
+        self.loses_some || self.loses_large
+    }
+
     fn set(&mut self, loses_some: bool, loses_large: bool) {
         let is_lossy = loses_some || loses_large;
-        if is_lossy != (self.loses_some || self.loses_large) {
+        if is_lossy != self.is_lossy() {
             self.inbox.post(Event::LinkLoss { peer: self.peer, is_lossy });
         }
         (self.loses_some, self.loses_large) = (loses_some, loses_large);

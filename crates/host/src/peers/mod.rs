@@ -1,4 +1,4 @@
-//! Connections between nodes: one for each lane and direction, made when first needed.
+//! Connections between nodes: one for each lane and direction, made when needed and closed when idle.
 //!
 //! Messages on a lane arrive in order or not at all, and nothing is ever sent twice.
 

@@ -36,6 +36,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// know that messages were lost.
 const MAX_QUEUED_BYTES: u64 = 256 << 20;
 const LOSS_LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A link is closed after so many of those looks with nothing sent, not even a ping or a pong. So neither end needs the other.
+const IDLE_AFTER_LOOKS: u32 = 5;
 /// A connection that fails sooner was closed, and has not lost the frame.
 const LARGE_FRAME_PATIENCE: Duration = Duration::from_secs(2);
 const LOSES_LARGE: &str = "small packets reach it and large ones don't; check the MTU along the way";
@@ -47,6 +49,11 @@ const BATCH_BYTES: u64 = 1 << 20;
 
 /// Messages of one lane that were sent together.
 type Parcel = (Vec<Message>, PlaceInQueue);
+
+/// Why a link that works is closed. The next message opens it again.
+#[derive(Debug, thiserror::Error)]
+#[error("it is idle")]
+struct Idle;
 
 /// Dropping it closes the connections at once.
 pub struct Link {
@@ -103,6 +110,7 @@ struct Queue {
     lane: Lane,
     parcels: Mutex<UnboundedReceiver<Parcel>>,
     writer: Arc<SharedTask<io::Result<()>>>,
+    backlog: Arc<Backlog>,
     /// Since the last look for losses.
     batches: AtomicU32,
 }
@@ -130,13 +138,14 @@ impl Link {
         let mut receivers = Vec::new();
         let lanes = Lane::ALL.map(|lane| {
             let ((queue, parcels), writer) = (unbounded_channel(), Arc::new(SharedTask::default()));
+            let backlog = Arc::new(Backlog { lane, peer: to.id(), bytes: AtomicU64::new(0), inbox: inbox.clone() });
             receivers.push(Arc::new(Queue {
                 lane,
                 parcels: parcels.into(),
                 writer: writer.clone(),
+                backlog: backlog.clone(),
                 batches: 0.into(),
             }));
-            let backlog = Arc::new(Backlog { lane, peer: to.id(), bytes: AtomicU64::new(0), inbox: inbox.clone() });
             Outlet { queue, backlog, unflushed: None, writer }
         });
         let overflowed = Arc::new(Notify::new());
@@ -177,20 +186,28 @@ impl Link {
 async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, queues: Vec<Arc<Queue>>, overflowed: Arc<Notify>) {
     let (mut last_error, loss) = (String::new(), Mutex::new(Loss::new(to.id(), inbox.clone())));
     loop {
-        let session =
-            Session { peers: &peers, to: &to, loss: &loss, wanted: SetOnce::new(), control_up: SetOnce::new() };
+        let session = Session {
+            peers: &peers,
+            to: &to,
+            queues: &queues,
+            loss: &loss,
+            wanted: SetOnce::new(),
+            control_up: SetOnce::new(),
+        };
         let pumped = tokio::select! {
             biased;
             () = overflowed.notified() => Err(anyhow!("too many messages are waiting for it")),
             pumped = try_join_all(queues.iter().map(|queue| session.pump(queue))) => pumped,
         };
         let Err(error) = pumped else { return };
-        peers.link_failed.notify_one();
-        let error = format!("{error:#}");
-        if session.control_up.initialized() || error != last_error {
-            tracing::info!(peer = to.name, address = to.peer_address, error, "no link to a peer");
+        if !error.is::<Idle>() {
+            peers.link_failed.notify_one();
+            let error = format!("{error:#}");
+            if session.control_up.initialized() || error != last_error {
+                tracing::info!(peer = to.name, address = to.peer_address, error, "no link to a peer");
+            }
+            last_error = error;
         }
-        last_error = error;
         for queue in &queues {
             while queue.try_next().is_some() {}
         }
@@ -219,6 +236,7 @@ impl Drop for OpenLink<'_> {
 struct Session<'a> {
     peers: &'a Peers,
     to: &'a NodeInfo,
+    queues: &'a [Arc<Queue>],
     loss: &'a Mutex<Loss>,
     wanted: SetOnce<()>,
     control_up: SetOnce<()>,
@@ -265,21 +283,28 @@ impl Session<'_> {
                 _ => return Err(error),
             },
             sent = queue.writer.run(Box::pin(send_all(next, queue.clone(), lane, gauge.clone()))) => sent?,
-            Err(error) = self.count_losses(socket, &queue.batches), if is_control => return Err(error.into()),
+            Err(error) = self.keep_looking(socket), if is_control => return Err(error),
         }
         // To close with a report unread would reset the connection, and might lose the last messages.
         let _closed = watch.await;
         Ok(())
     }
 
-    /// Each of the control lane's batches is about one packet.
-    async fn count_losses(&self, socket: RawFd, batches: &AtomicU32) -> io::Result<Infallible> {
-        let mut resent = 0;
-        loop {
+    /// Counts the losses on the control lane's socket, and fails once the link is [`Idle`].
+    async fn keep_looking(&self, socket: RawFd) -> Result<Infallible> {
+        let (mut resent, mut idle_looks) = (0, 0);
+        while idle_looks < IDLE_AFTER_LOOKS {
             sleep(LOSS_LOOK_EVERY).await;
+            let batches = Vec::from_iter(self.queues.iter().map(|queue| queue.batches.swap(0, Relaxed)));
             let before = replace(&mut resent, socket::packets_resent(socket)?);
-            self.loss.lock().note_look(batches.swap(0, Relaxed), resent.wrapping_sub(before));
+            // Each of that lane's batches is about one packet.
+            self.loss.lock().note_look(batches[Lane::Control as usize], resent.wrapping_sub(before));
+            let has_backlog = self.queues.iter().any(|queue| queue.backlog.bytes.load(Relaxed) > 0);
+            // Only further looks can end the verdict that it loses packets.
+            let is_used = has_backlog || batches.iter().any(|&count| count > 0) || self.loss.lock().is_lossy();
+            idle_looks = if is_used { 0 } else { idle_looks + 1 };
         }
+        Err(Idle.into())
     }
 }
 
@@ -334,6 +359,31 @@ mod tests {
         let mut inputs = Vec::new();
         inbox.take(&mut inputs, Instant::now(), None);
         inputs.iter().any(|input| matches!(input, (Event::LinkDown(_), _)))
+    }
+
+    #[tokio::test]
+    async fn a_link_is_closed_while_it_is_idle_and_opens_for_the_next_message() {
+        let folder = tempfile::tempdir().unwrap();
+        let [callee, caller] = ["n1", "n2"].map(|name| {
+            let config = Config::new(name, "test", folder.path().join(name));
+            Peers::new(&config, None, Uptime::start(), Folder::claim(&config).unwrap().into())
+        });
+        let listener = Arc::new(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let to = NodeInfo { peer_address: listener.local_addr().unwrap().to_string(), ..callee.info.clone() };
+        callee.admit(Inbox::default());
+        tokio::spawn(callee.listen(listener));
+        let mut link = Link::new(caller.clone(), to, Inbox::default());
+        for (sends, is_open) in [(true, true), (false, false), (true, true)] {
+            let began = Instant::now();
+            while caller.state.lock().linked.is_empty() == is_open {
+                assert!(began.elapsed() < Duration::from_secs(60), "it should be open by now: {is_open}");
+                if sends {
+                    link.send(Message::Call { id: Unique::default(), op: Op::ReadStates(Vec::new()) });
+                    link.flush();
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+        }
     }
 
     #[tokio::test]

@@ -326,7 +326,7 @@ impl Env {
 
     /// It may walk all routes.
     pub fn update_roll(&mut self) {
-        self.roll.update(&mut self.store.0, &self.routes, &mut self.peers);
+        self.roll.update(&mut self.store.0, &self.routes, &mut self.peers, self.id);
     }
 
     pub fn set_quarters(&mut self, quarters: Quarters) {

@@ -8,6 +8,10 @@ use oncekv_storage::{Result, Store, View};
 use oncekv_types::{Epoch, NodeId};
 use std::collections::BTreeSet;
 
+/// So many of the nodes that have no replica are pinged at a time, to find those that are gone. The next follow after so long.
+const IDLE_WATCHED: usize = 4;
+const IDLE_TURN_TICKS: u64 = 300;
+
 pub struct Roll {
     quarters: Quarters,
     /// Nodes that a recovery here went on without. Were they counted, a restart would have the survivors wait for them.
@@ -41,7 +45,7 @@ impl Roll {
 
     /// Whether it is known to have no replica, and is down.
     pub fn is_gone(&self, node: NodeId, peers: &Peers) -> bool {
-        self.keepers.complete && !self.keepers.nodes.contains(&node) && peers.silent_ticks(node) > 0
+        self.keepers.complete && !self.keepers.nodes.contains(&node) && peers.is_pinged_in_vain(node)
     }
 
     /// Whether it may be no more than a name, or is only a visitor.
@@ -86,7 +90,7 @@ impl Roll {
         records::save_given_up(store, &self.given_up);
     }
 
-    pub(super) fn update(&mut self, store: &mut Store, routes: &Routes, peers: &mut Peers) {
+    pub(super) fn update(&mut self, store: &mut Store, routes: &Routes, peers: &mut Peers, own: NodeId) {
         if self.given_up.iter().any(|&node| peers.is_up(node)) {
             self.given_up.retain(|&node| !peers.is_up(node));
             records::save_given_up(store, &self.given_up);
@@ -96,8 +100,13 @@ impl Roll {
             self.keepers = Keepers::of(routes.iter().map(|route| &route.range));
         }
         let is_idle = |node: &NodeId| self.keepers.complete && !self.keepers.nodes.contains(node);
-        for node in Vec::from_iter(peers.iter().map(|(node, _)| node).filter(is_idle)) {
-            peers.watch(node);
+        let idle = Vec::from_iter(peers.iter().map(|(node, _)| node).filter(is_idle));
+        // Each node begins after its own id, so that they don't all ping the same ones.
+        let first = idle.partition_point(|&node| node < own) + IDLE_WATCHED * (peers.tick() / IDLE_TURN_TICKS) as usize;
+        for (&node, place) in idle.iter().cycle().skip(first % idle.len().max(1)).zip(0..idle.len()) {
+            if place < IDLE_WATCHED || peers.is_pinged_in_vain(node) {
+                peers.watch(node);
+            }
         }
     }
 }

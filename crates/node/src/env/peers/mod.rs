@@ -252,6 +252,10 @@ impl Peers {
         self.all.get(&node).filter(|peer| !peer.up).map_or(0, |peer| self.tick - peer.answered)
     }
 
+    pub fn is_pinged_in_vain(&self, node: NodeId) -> bool {
+        self.silent_ticks(node) > 0 && self.all.get(&node).is_some_and(|peer| self.tick < peer.watched_until)
+    }
+
     /// See [`oncekv_service::Request::Vouch`].
     pub fn excuse(&mut self, nodes: &[NodeId]) {
         self.excused = nodes.iter().map(|&node| (node, self.tick + EXCUSE_TICKS)).collect();
