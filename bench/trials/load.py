@@ -1,12 +1,15 @@
 """An open loop on the Rust client, which checks every answer: `crates/bench/examples/trial_load`."""
 
-import re
+import itertools
 import subprocess
 from collections import Counter
 from typing import NamedTuple
 
 from .site import CLIENTS, Site
 from .tools import require
+
+
+NUMBERS = itertools.count()
 
 
 class Op(NamedTuple):
@@ -43,7 +46,7 @@ class Load:
     """It first puts that many keys. `options` are the program's, with `_` for `-`, and its `--help` has their defaults."""
 
     def __init__(self, site: Site, keys: int, rate: float = 0, prefix: str = "user/", **options: object) -> None:
-        name = re.sub(r"\W", "", prefix)
+        name = f"load{next(NUMBERS)}"
         self._trace, self._read_bytes = site.dir / f"{name}.trace", 0
         self._seen: list[Op] = []
         endpoints = ",".join(map(site.url, site.up()[:6]))

@@ -1,16 +1,17 @@
 """Every process pauses now and then. That must cause no election, and a get must not wait for a paused follower.
 
 Six nodes. Each is paused for 20 to 100 ms at random, 3% of the time, and then again with a zone cut off. Last, in a
-cluster with one range, only followers are paused, while clients in each zone read. The control makes no pause.
+cluster with one key, only followers are paused, while clients in each zone read. The control makes no pause.
 """
 
 import random
 import time
 from functools import partial
 from typing import Any
+from urllib.parse import unquote
 
 from .load import Figures, Load
-from .site import Site, kv
+from .site import Route, Site, kv
 from .tools import repeating, require, say
 
 GOAL_MS = 25
@@ -25,9 +26,14 @@ def pause_at_random(site: Site, longest_s: float, node: int) -> None:
 def pause_followers(site: Site, seconds: int, longest_s: float) -> float:
     """The slowest get, in ms: from a Rust client in each zone, and through the nodes that have no replica."""
     shape: dict[str, Any] = {"size": 8000, "sigma": 0, "put": 0, "list": 0, "clients": 1}
-    loads = [Load(site, 1, 100, prefix=f"reads{zone}/", zone=f"z{zone}", **shape) for zone in (1, 2, 3)]
+    loads = [Load(site, 1, 100, zone=f"z{zone}", **shape) for zone in (1, 2, 3)]
     site.settle(30)
-    key, (route,) = loads[0].ops()[0].key, site.routes()
+    key = loads[0].ops()[0].key
+
+    def find_route() -> Route:
+        return [route for route in site.routes() if unquote(route.start) <= key][-1]
+
+    route = find_route()
     plain_ms: list[float] = []
 
     def get_plainly() -> None:
@@ -37,12 +43,14 @@ def pause_followers(site: Site, seconds: int, longest_s: float) -> float:
         time.sleep(0.002)
 
     def pause_one() -> None:
-        pause_at_random(site, longest_s, random.choice([node for node in route.nodes if node != route.leader]))
+        time.sleep(1)
+        _, _, nodes, leader = find_route()
+        if longest_s:
+            site.hiccup(random.choice([node for node in nodes if node != leader]), random.uniform(0.02, longest_s))
 
     began = time.time()
     with repeating(pause_one, get_plainly):
         time.sleep(seconds)
-    require(site.routes() == [route], f"{route} has become {site.routes()} meanwhile")
     for load in loads:
         load.end()
     gets = Figures([op for load in loads for op in load.between(began, began + seconds, "get").ops])

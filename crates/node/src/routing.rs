@@ -181,8 +181,7 @@ impl Router {
         let deadline = self.cx.now() + crate::TICK;
         self.cx.env(|env| check_voters(env, &Span::only(key)));
         let is_electing = |env: &mut Env| {
-            let is_unled = |route: &Route| route.leader.is_none_or(|leader| !answers(env, leader));
-            env.routes.find(key).is_some_and(|route| is_unled(route) && route.range.member(env.id).is_some())
+            is_unled(env, key) && env.routes.find(key).is_some_and(|route| route.range.member(env.id).is_some())
         };
         while self.cx.env(is_electing) && self.cx.now() < deadline {
             self.cx.news().await;
@@ -203,11 +202,11 @@ pub fn check_voters(env: &mut Env, span: &Span) {
     Vec::from_iter(own.flat_map(|route| route.range.voters())).into_iter().for_each(|voter| env.peers.check(voter));
 }
 
-/// Asks the nodes for their route. Requests for one range share one inquiry a tick. A key with no route shares
-/// none, since its neighbours' inquiries may never end.
+/// Asks the nodes for their route. Requests for one range share one inquiry a tick, and one more if its leader
+/// falls silent. A key with no route shares none, since its neighbours' inquiries may never end.
 fn locate(env: &mut Env, nodes: &[NodeId], key: &Key) {
     let subject = env.routes.find(key).map_or(key, |route| &route.range.span.start).clone();
-    if !nodes.is_empty() && env.located.insert(subject) {
+    if !nodes.is_empty() && env.located.insert((subject, is_unled(env, key))) {
         nodes.iter().for_each(|&node| _ = env.call(node, Op::Locate(key.clone())));
     }
 }
@@ -239,13 +238,19 @@ fn informants(env: &mut Env, key: &Key) -> Vec<NodeId> {
     let members = env.routes.find(key).into_iter().flat_map(|route| route.range.nodes());
     let members: Vec<_> = members.filter(|&node| node != env.id).collect();
     members.iter().for_each(|&node| env.peers.watch(node));
-    let mut up = Vec::from_iter(members.into_iter().filter(|&node| env.peers.is_up(node) && !env.peers.is_quiet(node)));
-    let member = up.iter().copied().choose(&mut env.rng);
+    let member = members.iter().copied().filter(|&node| env.peers.is_up(node) && !env.peers.is_quiet(node));
+    let member = member.choose(&mut env.rng);
     let anyone = env.peers.iter().map(|(node, _)| node).choose(&mut env.rng);
-    // Just after a split, a member that has yet to apply it would answer at once, with the route from before.
-    let is_unled = env.routes.find(key).is_some_and(|route| route.leader.is_none_or(|it| !answers(env, it)));
-    up.retain(|&node| is_unled || Some(node) == member);
-    up.into_iter().chain(anyone.filter(|_| member.is_none() || env.peers.tick().is_multiple_of(4))).collect()
+    // Just after a split, a member that has yet to apply it would answer at once, with the route from before. And it takes
+    // two to replace a leader, also if this node has only just begun to ping them.
+    let may_answer = |node| !env.peers.is_quiet(node) && !env.peers.is_pinged_in_vain(node);
+    let asked = members.into_iter().filter(|&node| (is_unled(env, key) && may_answer(node)) || Some(node) == member);
+    asked.chain(anyone.filter(|_| member.is_none() || env.peers.tick().is_multiple_of(4))).collect()
+}
+
+/// Whether its route has no leader that answers.
+fn is_unled(env: &Env, key: &Key) -> bool {
+    env.routes.find(key).is_some_and(|route| route.leader.is_none_or(|leader| !answers(env, leader)))
 }
 
 /// For a get that has waited for `first` since then. A follower's answer needs the leader anyway, and a node that has sent

@@ -83,8 +83,9 @@ pub struct Env {
     pub waiters: Waiters,
     pub change_waiters: ChangeWaiters,
     pub read_rounds: ReadRounds,
-    /// What has been asked after since the last tick: ranges by their first keys, and keys that have no route.
-    pub located: BTreeSet<Key>,
+    /// What has been asked after since the last tick: ranges by their first keys, and keys that have no route. The flag
+    /// says that the range had no leader that answered.
+    pub located: BTreeSet<(Key, bool)>,
     pub waits: Waits,
     pub past_dates: past_dates::PastDates,
     pub formats: FormatKeeper,

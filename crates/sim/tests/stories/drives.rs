@@ -302,6 +302,8 @@ fn drives_that_were_all_taken_for_lost_bring_their_values_back() {
 fn recover_removes_no_key_whose_value_may_be_on_a_survivors_drive() {
     tell(cold(4, secs(600)), |cluster| {
         put_cold_values(cluster, KEYS);
+        // Without a checkpoint, a power cut may leave the values on flash.
+        cluster.eventually("not verified", Cluster::verify);
         let [kept, lender, lost] = members(cluster, &Load::key(0));
         // The copy that is kept has the later log, and none of the values. The other survivor can't vote.
         cluster.kill(lender);

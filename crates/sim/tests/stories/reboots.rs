@@ -210,6 +210,8 @@ fn once_the_crashed_node_is_back_a_cleanly_stopped_one_needs_no_trustee_and_a_co
 fn once_a_trustee_has_committed_with_the_crashed_node_no_range_needs_it_for_a_clean_restart() {
     tell(many_ranges(3), |cluster| {
         fill(cluster, 0, 0..40, 9000);
+        // Until the splits have ended. The crashed node would have no replica of a range that came later.
+        cluster.sleep(secs(10));
         cluster.wait_until_healthy();
         let [a, b, c] = members(cluster, "k");
         park(cluster, [a, b, c]);
