@@ -74,7 +74,7 @@ impl Service for Door {
         mut request: Request,
     ) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         for value in request.new_values() {
-            let outlook = *self.outlook.borrow();
+            let outlook = self.outlook.borrow().clone();
             self.hasher.hash(value, &outlook);
         }
         let unanswered = request.if_unanswered();

@@ -112,16 +112,20 @@ async fn ask_members(
             cx.env(|env| seek_leader(env, key));
         }
         let members = cx.env(|env| Vec::from_iter(env.routes.find(key).into_iter().flat_map(|it| it.range.nodes())));
-        // One that this node was not pinging yet may still prove to be up.
+        // One that this node was not pinging yet may still prove to be up, and one that is quiet may come back.
         let mut is_open = cx.env(|env| {
             members.iter().for_each(|&node| env.peers.watch(node));
-            members.iter().any(|&node| !env.peers.is_up(node) && !env.peers.is_silent_for(node, ROUND))
+            let is_late = |node| env.peers.is_up(node) && env.peers.is_quiet(node);
+            members
+                .iter()
+                .any(|&node| is_late(node) || (!env.peers.is_up(node) && !env.peers.is_silent_for(node, ROUND)))
         });
-        let able = members.into_iter().filter(|&node| cx.env(|env| answers(env, node)));
+        let able = members.into_iter().filter(|&node| cx.env(|env| answers(env, node) && !env.peers.is_quiet(node)));
         let bar = bar.filter(|&(leader, _)| cx.env(|env| answers(env, env.first_hop(leader))));
         let questions =
             able.map(|node| (node, Op::Fate(sought))).chain(bar.map(|(to, expiry)| (to, Op::Bar(sought, expiry))));
-        let mut answers = FuturesUnordered::from_iter(questions.map(|(to, op)| cx.call(to, op, cx.now() + ROUND)));
+        let mut answers =
+            FuturesUnordered::from_iter(questions.map(|(to, op)| cx.call_hastily(to, op, cx.now() + ROUND)));
         while let Some(answer) = answers.next().await {
             match answer {
                 Ok(Reply::Verdict(Verdict::Written(outcome))) => return Ok(outcome),

@@ -60,7 +60,7 @@ mod vouching;
 use oncekv_service::{Answer, Response};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{Key, Outcome, Route, Space, Version};
-use std::{ops::Range, time::Duration};
+use std::{cell::RefCell, ops::Range, rc::Rc, time::Duration};
 
 const SEEDS: u64 = 4;
 
@@ -136,6 +136,31 @@ fn version(answer: Answer) -> Version {
         Ok(Response::Found { item, .. }) => item.version,
         other => panic!("no version in {other:?}"),
     }
+}
+
+/// Has that member replace the leader of the key's range, and of no other. Unlike an order, it works on the node that
+/// runs placement too. It writes to the key, so that the third member's log is too short.
+fn elect(cluster: &mut Cluster, key: &str, node: usize) {
+    use oncekv_wire::{Body, GroupMessage, Message};
+    let ([leader, ..], range) = (members(cluster, key), route(cluster, &Key::new(Space::User, key)).range.id);
+    if leader == node {
+        return;
+    }
+    let earlier = Rc::new(RefCell::new(cluster.script.censor.take()));
+    let censor = earlier.clone();
+    cluster.script.censor = Some(Box::new(move |from, to, message| {
+        let is_in_the_way = |it: &GroupMessage| match it.body {
+            Body::Append { .. } => it.range == range && from == leader && to != node,
+            Body::Vote { .. } => it.range != range,
+            _ => false,
+        };
+        matches!(message, Message::Group(it) if is_in_the_way(it))
+            || censor.borrow_mut().as_mut().is_some_and(|censor| censor(from, to, message))
+    }));
+    time_to_write(cluster, leader, key);
+    cluster.pause(leader, secs(2), false);
+    cluster.sleep(secs(3));
+    cluster.script.censor = earlier.take();
 }
 
 /// Each put must succeed at the first try.

@@ -220,9 +220,7 @@ fn a_point_that_saw_a_batch_early_ends_with_a_rollback_that_undoes_it_and_outlas
             if home != other {
                 return Ok([home, other]);
             }
-            cluster.kill(home);
-            cluster.start(home);
-            cluster.wait_until_healthy();
+            crate::elect(cluster, LOW, (home + 1) % 3);
             Err("it leads both ranges".into())
         });
         write_to_both_halves(cluster);

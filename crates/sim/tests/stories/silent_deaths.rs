@@ -1,6 +1,6 @@
 //! A machine that loses power closes no connections, and a busy one looks much the same for a moment.
 
-use crate::{fill, members, route, tell, version};
+use crate::{failovers, fill, members, route, tell, version};
 use oncekv_service::{Order, Request};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Epoch, Key};
@@ -37,10 +37,6 @@ fn slowest_save(cluster: &mut Cluster, nodes: &[usize]) -> Duration {
     slowest
 }
 
-fn failovers(cluster: &Cluster) -> u64 {
-    cluster.nodes().map(|node| cluster.metrics(node).failovers_total).sum()
-}
-
 #[test]
 fn no_save_through_a_live_node_waits_300_ms_for_a_machine_that_has_lost_power_even_after_a_hiccup() {
     tell(many_ranges(), |cluster| {
@@ -51,10 +47,11 @@ fn no_save_through_a_live_node_waits_300_ms_for_a_machine_that_has_lost_power_ev
         }
         cluster.sleep(secs(3));
         let [dead, ..] = members(cluster, &Load::key(0));
+        let before = failovers(cluster) - cluster.metrics(dead).failovers_total;
         let delay = cluster.dice.within(ms(300)..ms(700));
         cluster.after(delay, move |cluster| cluster.cut_power(dead));
         let slowest = slowest_save(cluster, &Vec::from_iter(cluster.nodes().filter(|&node| node != dead)));
-        assert!((ms(150)..=ms(300)).contains(&slowest), "{slowest:?}");
+        assert!(slowest <= ms(300) && failovers(cluster) > before, "{slowest:?}");
     });
 }
 

@@ -1,8 +1,8 @@
 //! A replica that has missed a split copies the lower half, from a leader that has yet to copy the upper.
 
 use super::{applied, batch, key, rename};
-use crate::{fill, members, route, tell, time_to_write, version};
-use oncekv_service::{Order, Response};
+use crate::{elect, fill, members, route, tell, time_to_write, version};
+use oncekv_service::Response;
 use oncekv_sim::{Cluster, Load, Shape, secs};
 use oncekv_wire::Message;
 
@@ -45,7 +45,7 @@ fn a_catch_up_revives_no_key_that_its_leader_s_node_has_beyond_the_range() {
             }));
             cluster.start(late);
             cluster.sleep(secs(5));
-            cluster.script.orders = Some(vec![Order::Lead { range: lower, to: cluster.id(late) }]);
+            elect(cluster, "!", late);
             cluster.sleep(secs(5));
             assert_eq!(members(cluster, "!")[0], late);
             cluster.swap_disk(old, Some(image));
