@@ -59,7 +59,21 @@ emptying a trash folder would make no room on a full node. For the same reason a
 |---|---|
 | The survivor has no replica of the old range, or both names have been taken by other values | The value is lost with the two disks, and named |
 | The third place, if the survivor's index is short, or it crashes before its next checkpoint | The same |
-| The survivor has a save without its value, as a later save had replaced that, and lacks the later one | The same, with or without a move |
+| The survivor has a save without its value, as a later save that it lacks had replaced that, or its copy was cut short (seed 9225466) | The same, with or without a move |
 | A short index has dropped a record that all members of the old range had | A survivor that retains the value keeps it. Any other loses it unnamed, like any write that it lacks |
-| A mirror or a restore brings a move as a delete and a put, with no record | `purge --prefix` at that site erases all tombstones up to the last such delete, which ends other folders' points there. It moves no bound for those names, and once the copy is promoted it leaves their dead pieces to the collector. All that needs a cut that lists the records too |
-| A chain of moves crosses ranges, and a short index or `recover` has dropped one link | `purge --prefix` misses the names before that link |
+
+## A purge without the records
+
+`purge --prefix` said OK, and left an old name, wherever a record was missing: a move from before format 7, one that a copy had brought as a delete and a put, and a link of a chain
+that a short index or `recover` had dropped. Reading found two more. A range's bound outlasts every record, and so may the old name's kept versions, whose last leaves a tombstone.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse | A mirror's target could then never purge a prefix |
+| Purge all keys | It rewrites every delta whose base is gone. Used only before format 7, when no node can do less |
+| Have cuts carry the records | It mends only the copies |
+| Follow the chains into each range that has dropped a record | Exact, but the command would hold all those moves, and walk all records once for each 2,000 |
+| **Each range notes its last move that may lack a record, and the purge erases all names up to the latest of those** | Chosen. One stamp covers all four causes. It ends other folders' points once, and only those that are older than that |
+
+A record whose move began before that stamp goes too, with its name, since the value's next move may be the missing one. Bounds have no stamps, so all that no live key begins with go.
+None of this happens if no value has ever come to the prefix's ranges from another key. And a record now stays for as long as its old name has rows from that move.

@@ -24,4 +24,4 @@ An open intent still counts as no arrival (`is_pending`): the survivor may lack 
 
 **Tests.** `a_value_whose_move_the_survivor_has_only_logged_gets_its_new_name`, the same `_though_the_old_one_is_taken_again`, and
 `a_recovery_names_a_value_whose_move_is_only_logged_by_a_survivor_that_lacks_the_new_name_s_range`. `--missed-moves` cuts the survivor off just after a move in four recoveries of ten.
-It excuses a value that was saved twice only if the survivor has one of its names without a value.
+It excuses a value that was saved again only if the survivor has one of its names without a value: from a copy, or from the log if it was saved twice.

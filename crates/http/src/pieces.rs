@@ -60,10 +60,7 @@ impl Collections {
         if let Some((_, run)) = runs.iter().find(|(other, _)| *other == purge) {
             return run.clone();
         }
-        // A copy gets a moved value anew, and nothing ties the pieces that have its old name to this prefix.
-        let copy =
-            api.access.known_copies().into_keys().find(|copy| prefix.as_ref().is_some_and(|it| it.starts_with(copy)));
-        let run = collect((self.sweep_parts)(prefix.clone()), api.service.clone(), copy.or(prefix)).boxed().shared();
+        let run = collect((self.sweep_parts)(prefix.clone()), api.service.clone(), prefix).boxed().shared();
         tokio::spawn(run.clone());
         runs.truncate(KEPT - 1);
         runs.push_front((purge, run.clone()));

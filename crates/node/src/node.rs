@@ -192,6 +192,11 @@ impl Node {
         })
     }
 
+    /// Whether the key's replica is in the middle of a copy.
+    pub fn is_copying(&self, key: &oncekv_types::Key) -> bool {
+        self.core.cx().with(|replicas, _| replicas.owner(key).is_some_and(|own| !own.is_complete()))
+    }
+
     /// Whether a range that it leads has an intent or a decision.
     pub fn has_open_batch(&self) -> bool {
         self.core

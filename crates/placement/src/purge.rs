@@ -5,7 +5,7 @@
 //! simulator share this order.
 
 use oncekv_service::{Request, Response};
-use oncekv_types::{Key, MoveName, MoveTargets, NodeId, PurgeProgress, Space, Span, VersionsLeft, purged_with};
+use oncekv_types::{Key, MoveName, MoveTargets, NodeId, PurgeProgress, Space, Span, Stamp, VersionsLeft, purged_with};
 use std::collections::BTreeSet;
 
 /// So many names go into one request: as checksums, or whole.
@@ -15,16 +15,10 @@ const MOVES_AT_ONCE: usize = 100;
 /// It repeats a call for as long as that may help. Its errors are for an operator.
 #[expect(async_fn_in_trait, reason = "a purge runs on its caller's task")]
 pub trait Carrier {
-    /// Has a front end delete the pieces of large values that are dead. The purge is for these `old_names` too.
-    async fn collect_pieces(&mut self, old_names: &BTreeSet<Key>) -> Result<(), String>;
-    /// Whether a range's bound may still have a part of one. The next purge must then find them again.
-    fn has_bounds_left(&self) -> bool {
-        false
-    }
+    /// Has a front end delete the pieces of large values that are dead, and moves the range bounds that have deleted keys' names.
+    async fn collect_pieces(&mut self, beyond: Beyond) -> Result<(), String>;
     /// Whether the cluster can list its moves.
-    fn has_moves(&self) -> bool {
-        true
-    }
+    fn has_moves(&self) -> bool;
     /// Spans that cover all keys, and how many of them to work on at once.
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String>;
     /// The front ends' keys that are named after those with this prefix.
@@ -35,6 +29,26 @@ pub trait Carrier {
     /// Sends the requests at the same time, and gives their answers in order.
     async fn ask(&mut self, requests: Vec<Request>) -> Vec<Result<Response, String>>;
     fn show(&mut self, doing: String);
+}
+
+/// What the purge of a prefix takes beyond that, since it may have a moved value's old name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Beyond {
+    Nothing,
+    /// A bound outlasts the record of any move.
+    Bounds,
+    /// Some moves may have no record.
+    BoundsAndPieces,
+}
+
+/// What the records say of the values that were moved into a prefix.
+#[derive(Default)]
+struct Moves {
+    /// Those into the prefix from outside, then those to their old names, and so on.
+    rounds: Vec<Vec<MoveName>>,
+    may_have_any: bool,
+    /// Until then, some may have left no record.
+    unrecorded_up_to: Option<Stamp>,
 }
 
 /// The names of the cluster's nodes.
@@ -77,19 +91,25 @@ pub struct Outcome {
 /// For the keys that begin with `prefix`, or for all. `id` must be new. A step that fails stops no later one.
 pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Result<Outcome, String> {
     let mut outcome = Outcome::default();
-    let moves = match prefix.as_ref().filter(|_| carrier.has_moves()) {
+    // Before format 7, any deleted key may be an old name, and only the purge of all keys erases those.
+    let covered = prefix.clone().filter(|_| carrier.has_moves());
+    let found = match &covered {
         Some(prefix) => find_moves(carrier, prefix).await,
-        None => Ok(Vec::new()),
+        None => Ok(Moves::default()),
     };
-    let old_names = moves.iter().flatten().flatten().map(|name| name.from.clone()).collect();
-    outcome.problems.extend(carrier.collect_pieces(&old_names).await.err().map(Problem::Pieces));
-    drop_bases(carrier, prefix.clone(), &old_names, &mut outcome).await?;
+    let (moves, failure) = found.map_or_else(|reason| (Moves::default(), Some(reason)), |moves| (moves, None));
+    let beyond = match moves.may_have_any {
+        _ if covered != prefix || moves.unrecorded_up_to.is_some() => Beyond::BoundsAndPieces,
+        true => Beyond::Bounds,
+        false => Beyond::Nothing,
+    };
+    outcome.problems.extend(carrier.collect_pieces(beyond).await.err().map(Problem::Pieces));
+    drop_bases(carrier, prefix.as_ref(), covered.is_none(), &moves, &mut outcome).await?;
+    outcome.problems.extend(failure.map(Problem::OldNames));
     // The next purge must find the old names again, if this one may leave any.
-    let erased = match moves {
-        Ok(moves) if outcome.problems.is_empty() && !carrier.has_bounds_left() => erase_moves(carrier, moves).await,
-        other => other.map(drop),
-    };
-    outcome.problems.extend(erased.err().map(Problem::OldNames));
+    if outcome.problems.is_empty() {
+        outcome.problems.extend(erase_moves(carrier, moves.rounds).await.err().map(Problem::OldNames));
+    }
     // A node that joins meanwhile may copy names before any other node knows of the purge. Later ones are told of it.
     let mut seen = BTreeSet::new();
     loop {
@@ -103,7 +123,7 @@ pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Re
         if up.is_empty() {
             break;
         }
-        erase(carrier, up, id, &prefix, &mut outcome).await;
+        erase(carrier, up, id, &covered, &mut outcome).await;
     }
     outcome.purged.sort();
     Ok(outcome)
@@ -115,33 +135,35 @@ fn keys_under(prefix: &Key) -> Vec<Span> {
     folder.into_iter().chain([Span::prefix(prefix.clone())]).collect()
 }
 
-/// The moves into the prefix from outside, then the moves to their old names, and so on.
-async fn find_moves(carrier: &mut impl Carrier, prefix: &Key) -> Result<Vec<Vec<MoveName>>, String> {
+async fn find_moves(carrier: &mut impl Carrier, prefix: &Key) -> Result<Moves, String> {
     carrier.show("looking for the old names of moved values".into());
     let (ranges, at_once) = carrier.spans().await?;
     let (users, covered) = (Span::prefix(Key::new(Space::User, "")), keys_under(prefix));
     let spans = Vec::from_iter(ranges.iter().map(|span| span.intersection(&users)).filter(|span| !span.is_empty()));
-    let (mut rounds, mut seen) = (Vec::new(), BTreeSet::new());
+    let (mut moves, mut seen) = (Moves::default(), BTreeSet::new());
     let mut wanted = vec![MoveTargets { spans: covered.clone(), ..MoveTargets::default() }];
     while !wanted.is_empty() {
         let mut found = Vec::new();
         for targets in &wanted {
-            found.extend(list_moves(carrier, &spans, at_once, targets).await?);
+            found.extend(list_moves(carrier, &spans, at_once, targets, &mut moves).await?);
         }
         found.retain(|name| covered.iter().all(|span| !span.contains(&name.from)));
         found.sort();
         let new = Vec::from_iter(found.iter().map(|name| &name.from).filter(|&key| seen.insert(key.clone())));
         wanted = new.chunks(TARGETS_AT_ONCE).map(|keys| MoveTargets::of(keys.iter().copied())).collect();
-        rounds.push(found);
+        moves.rounds.push(found);
     }
-    Ok(rounds)
+    moves.unrecorded_up_to.take_if(|_| !moves.may_have_any);
+    Ok(moves)
 }
 
+/// It notes in `moves` what the ranges say of themselves.
 async fn list_moves(
     carrier: &mut impl Carrier,
     spans: &[Span],
     at_once: usize,
     targets: &MoveTargets,
+    moves: &mut Moves,
 ) -> Result<Vec<MoveName>, String> {
     let begin = |span: &Span| (MoveName { from: span.start.clone(), to: Key::default() }, span.end.clone());
     let (mut left, mut found) = (Vec::from_iter(spans.iter().map(begin)), Vec::new());
@@ -151,7 +173,11 @@ async fn list_moves(
         let answers = carrier.ask(asked.iter().cloned().map(request).collect()).await;
         for ((_, end), answer) in asked.into_iter().zip(answers) {
             let (names, next) = match answer? {
-                Response::Moves { names, next } => (names, next),
+                Response::Moves { names, next, has_taken_values, unrecorded_up_to } => {
+                    moves.may_have_any |= has_taken_values;
+                    moves.unrecorded_up_to = moves.unrecorded_up_to.max(unrecorded_up_to);
+                    (names, next)
+                }
                 other => return Err(format!("expected moves, and got {other:?}")),
             };
             found.extend(names);
@@ -175,34 +201,43 @@ async fn erase_moves(carrier: &mut impl Carrier, rounds: Vec<Vec<MoveName>>) -> 
     Ok(())
 }
 
-fn common_prefix(keys: &BTreeSet<Key>) -> Option<Key> {
-    let (first, last) = (keys.first()?.name(), keys.last()?.name());
+/// What all old names begin with, if there may be any.
+fn common_prefix(moves: &Moves) -> Option<Key> {
+    if moves.unrecorded_up_to.is_some() {
+        return Some(Key::new(Space::User, ""));
+    }
+    let old_names = || moves.rounds.iter().flatten().map(|name| &name.from);
+    let (first, last) = (old_names().min()?.name(), old_names().max()?.name());
     let shared = first.chars().zip(last.chars()).take_while(|(one, other)| one == other).map(|(one, _)| one);
     Some(Key::new(Space::User, &String::from_iter(shared)))
 }
 
 async fn drop_bases(
     carrier: &mut impl Carrier,
-    prefix: Option<Key>,
-    old_names: &BTreeSet<Key>,
+    prefix: Option<&Key>,
+    covers_all: bool,
+    moves: &Moves,
     outcome: &mut Outcome,
 ) -> Result<(), String> {
     let (ranges, at_once) = carrier.spans().await?;
-    let mut wanted = vec![(Span::all(), true)];
-    if let Some(prefix) = prefix {
-        // The parts of an upload have left receipts that name its object.
-        let named = common_prefix(old_names).into_iter().chain([prefix.clone()]).flat_map(|it| carrier.spans_of(&it));
-        let covered = named.chain(keys_under(&prefix));
-        wanted = covered.map(|span| (span, true)).chain([(Span::prefix(Key::new(Space::User, "")), false)]).collect();
-    }
+    let by_range = |wanted: Vec<Span>| {
+        let spans = wanted.iter().flat_map(|wanted| ranges.iter().map(|span| span.intersection(wanted)));
+        Vec::from_iter(spans.filter(|span| !span.is_empty()))
+    };
+    let step = |is_covered, names_up_to| move |span| Request::PurgeStep { span, is_covered, names_up_to };
     carrier.show("storing deltas whole".into());
+    let Some(prefix) = prefix else {
+        walk(carrier, by_range(vec![Span::all()]), at_once, step(true, None), outcome).await;
+        return Ok(());
+    };
+    // The parts of an upload have left receipts that name its object.
+    let named = common_prefix(moves).into_iter().chain([prefix.clone()]).flat_map(|it| carrier.spans_of(&it));
     // The covered spans come first, or a base could leave them for a key that the walk over all has passed.
-    for is_covered in [true, false] {
-        let wanted = wanted.iter().filter(|it| it.1 == is_covered);
-        let spans = wanted.flat_map(|(wanted, _)| ranges.iter().map(|span| span.intersection(wanted)));
-        let request = |span| Request::PurgeStep { span, is_covered };
-        walk(carrier, spans.filter(|span| !span.is_empty()).collect(), at_once, request, outcome).await;
-    }
+    let covered = by_range(named.chain(keys_under(prefix)).collect());
+    walk(carrier, covered, at_once, step(true, None), outcome).await;
+    let (left, all) = (outcome.left, if covers_all { Span::all() } else { Span::prefix(Key::new(Space::User, "")) });
+    walk(carrier, by_range(vec![all]), at_once, step(covers_all, moves.unrecorded_up_to), outcome).await;
+    outcome.left = left;
     Ok(())
 }
 

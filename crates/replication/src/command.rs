@@ -144,6 +144,9 @@ pub enum Command {
         names: Vec<oncekv_types::MoveName>,
         #[n(1)]
         up_to: Stamp,
+        /// Their old names may have left other traces, to which a purge then finds no way.
+        #[n(2)]
+        is_early: bool,
     },
 }
 

@@ -65,7 +65,11 @@ fn commands() {
         Command::KeepBasesInPlace(oncekv_types::ClusterTime(1)),
         Command::NoteBasesMarked { generation: oncekv_types::Generation(3) },
         Command::EraseKept(vec![key()]),
-        Command::EraseMoves { names: vec![oncekv_types::MoveName { from: key(), to: key() }], up_to: Stamp(1) },
+        Command::EraseMoves {
+            names: vec![oncekv_types::MoveName { from: key(), to: key() }],
+            up_to: Stamp(1),
+            is_early: true,
+        },
         Command::NoteRules(1),
         Command::NoteDelays(oncekv_types::CommitDelays::of(3..=7, 4)),
     ]);

@@ -195,8 +195,12 @@ pub enum Request {
         span: Span,
         #[n(1)]
         is_covered: bool,
+        /// Format 7. It also erases the names that deletes and moves have left up to then.
+        #[n(2)]
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        names_up_to: Option<oncekv_types::Stamp>,
     },
-    /// `Moves`: the first of those to these targets, from `first` on and with old names before `end`. There are none before format 7.
+    /// Format 7. `Moves`: the first of those to these targets, from `first` on and with old names before `end`.
     #[n(56)]
     ListMoves {
         #[n(0)]
@@ -434,6 +438,12 @@ pub enum Response {
         names: Vec<oncekv_types::MoveName>,
         #[n(1)]
         next: oncekv_types::MoveName,
+        /// The range has keys of the targets' spans, and values may have come there from other keys.
+        #[n(2)]
+        has_taken_values: bool,
+        /// A move from the range may lack its record, and have left names up to then.
+        #[n(3)]
+        unrecorded_up_to: Option<oncekv_types::Stamp>,
     },
     #[n(70)]
     DirtyBundles(#[n(0)] oncekv_types::DirtyBundles),

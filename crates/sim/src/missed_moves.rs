@@ -234,10 +234,14 @@ impl Run<'_> {
         self.cluster.sleep(secs(1));
         self.cluster.script = Default::default();
         let survivor = &self.cluster.machines[self.behind].process.as_ref().expect("it runs").node;
-        let names = self.documents.iter().flat_map(|it| &it.names);
-        let without_values = BTreeSet::from_iter(names.filter(|name| survivor.lacks_value(&key(name))).cloned());
+        // The log brings no value that a later save has replaced, and a copy takes an item before its value.
+        let lacks_a_save = |Document { names, saves, .. }: &Document| {
+            let mut keys = names.iter().map(|name| key(name));
+            keys.any(|key| survivor.lacks_value(&key) && *saves > u32::from(!survivor.is_copying(&key)))
+        };
+        let lacks_a_save = Vec::from_iter(self.documents.iter().map(lacks_a_save));
         let named = self.cluster.recover_and_list();
-        for number in 0..self.documents.len() {
+        for (number, lacks_a_save) in lacks_a_save.into_iter().enumerate() {
             let names = self.documents[number].names.clone();
             let found = Vec::from_iter(names.iter().map(|name| self.number_under(name)));
             for (name, other) in names.iter().zip(&found).filter_map(|(name, other)| Some((name, (*other)?))) {
@@ -246,9 +250,7 @@ impl Run<'_> {
             // The node may never have had a later one.
             if number < DOCUMENTS && !self.documents[number].is_deleted && !found.contains(&Some(number)) {
                 let is_an_old_name_taken = found[..found.len() - 1].iter().any(Option::is_some);
-                // The log brings no value that a later save has replaced, and the node may lack that save.
-                let lacks_save = self.documents[number].saves > 1 && names.iter().any(|it| without_values.contains(it));
-                let may_go = is_an_old_name_taken || lacks_save;
+                let may_go = is_an_old_name_taken || lacks_a_save;
                 let is_excused = may_go && names.iter().any(|name| named.contains(&key(name)));
                 assert!(is_excused, "lost move: {names:?} have {found:?}, and not {number}; it named {named:?}");
                 self.cluster.coverage.hit("moves: a value lost and named");

@@ -2,17 +2,20 @@
 
 use crate::{Cluster, Load, ms, secs};
 use futures_util::FutureExt;
-use oncekv_placement::purge::{self, Carrier, Nodes, Outcome};
+use oncekv_placement::purge::{self, Beyond, Carrier, Nodes, Outcome};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Key, Space, Span};
-use std::collections::BTreeSet;
 
 struct Simulated<'a>(&'a mut Cluster);
 
 impl Carrier for Simulated<'_> {
     /// There are no front ends here, and so no large values.
-    async fn collect_pieces(&mut self, _: &BTreeSet<Key>) -> Result<(), String> {
+    async fn collect_pieces(&mut self, _: Beyond) -> Result<(), String> {
         Ok(())
+    }
+
+    fn has_moves(&self) -> bool {
+        self.0.is_upgraded()
     }
 
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {

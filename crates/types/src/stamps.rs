@@ -20,6 +20,9 @@ pub struct Stamp(#[n(0)] pub u64);
 /// Among the low bits of a skip's end. One that a forced recovery has left has none.
 const IS_OF_RUN: u16 = 1 << 15;
 
+/// Until it has heard that format 7 is active, a node begins moves that leave no record.
+const FORMAT_SPREADS_WITHIN_MS: u64 = 60_000;
+
 impl Stamp {
     /// Whether two ranges have ended their skips of the same stop with these.
     pub(crate) fn ends_same_stop_as(self, other: Self) -> bool {
@@ -173,9 +176,9 @@ pub struct RowHorizons {
     /// The same for the record of a [move](crate::Move).
     #[cbor(n(3), default, skip_if = "is_default")]
     pub has_moves: bool,
-    /// See [`Stamps::last_copied_delete`].
+    /// See [`Stamps::last_unrecorded_move`].
     #[cbor(n(4), default, skip_if = "is_default")]
-    pub last_copied_delete: Stamp,
+    pub last_unrecorded_move: Stamp,
 }
 
 impl RowHorizons {
@@ -185,7 +188,7 @@ impl RowHorizons {
             staged: self.staged.max(other.staged),
             has_staged: self.has_staged || other.has_staged,
             has_moves: self.has_moves || other.has_moves,
-            last_copied_delete: self.last_copied_delete.max(other.last_copied_delete),
+            last_unrecorded_move: self.last_unrecorded_move.max(other.last_unrecorded_move),
         }
     }
 }
@@ -236,14 +239,20 @@ impl Stamps {
         self.row_horizons = Some(RowHorizons { has_moves: true, ..self.row_horizons() });
     }
 
-    /// No later tombstone is of a delete that a copy has installed. Such a one may have been a move, and has no record.
-    pub fn last_copied_delete(&self) -> Stamp {
-        self.row_horizons().last_copied_delete
+    /// Each later move from here has its record, until a purge or its age ends that. An earlier one may be from before format 7,
+    /// or have come to a copy as a delete, or a short index or a forced recovery may have dropped its record.
+    pub fn last_unrecorded_move(&self) -> Stamp {
+        self.row_horizons().last_unrecorded_move
     }
 
-    /// The entry that is being applied installs a delete.
-    pub fn note_copied_delete(&mut self) {
-        self.row_horizons = Some(RowHorizons { last_copied_delete: self.last, ..self.row_horizons() });
+    /// The entry that is being applied installs a delete, or drops records early.
+    pub fn note_unrecorded_move(&mut self) {
+        self.row_horizons = Some(RowHorizons { last_unrecorded_move: self.last, ..self.row_horizons() });
+    }
+
+    /// Whether a value may ever have come here from another key.
+    pub fn may_have_taken_values(&self) -> bool {
+        self.last_move > Stamp(0) || self.has_staged()
     }
 
     /// Whether a key may have kept or staged rows.
@@ -260,7 +269,7 @@ impl Stamps {
 
     fn row_horizons(&self) -> RowHorizons {
         let history = if self.has_kept { self.last } else { Stamp(0) };
-        self.row_horizons.unwrap_or(RowHorizons { history, ..RowHorizons::default() })
+        self.row_horizons.unwrap_or(RowHorizons { history, last_unrecorded_move: self.last, ..RowHorizons::default() })
     }
 
     /// The entry that is being applied drops staged rows that their stager may count on.
@@ -281,8 +290,10 @@ impl Stamps {
     /// Makes `last` the stamp of the entry that is being applied.
     pub fn advance(&mut self, time: &EntryTime) {
         let before = self.last;
-        if time.tracks_histories {
-            self.row_horizons = Some(self.row_horizons());
+        if time.tracks_histories && !self.tracks_histories() {
+            let late = Stamp::at(ClusterTime(time.cluster.0 + FORMAT_SPREADS_WITHIN_MS));
+            let last_unrecorded_move = if self.have_begun() { late } else { Stamp(0) };
+            self.row_horizons = Some(RowHorizons { last_unrecorded_move, ..self.row_horizons() });
         }
         self.last = Stamp(before.0 + 1).max(Stamp::at(time.cluster));
         self.greatest_order = self.greatest_order.filter(|order| *order >= self.last).map(|order| Stamp(order.0 + 1));

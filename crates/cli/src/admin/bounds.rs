@@ -27,8 +27,6 @@ pub struct Bounds<'a> {
     pub cluster: &'a Cluster,
     /// Only those count that have this, or a part of it.
     pub prefix: &'a str,
-    /// And those that have a part of one of these.
-    pub old_names: BTreeSet<String>,
     /// Before format 5, one goes only if its two ranges merge by themselves.
     pub can_move: bool,
 }
@@ -39,10 +37,7 @@ impl Bounds<'_> {
         let named = routes
             .into_iter()
             .filter_map(|route| Some((route.range.span.start.clone(), name_in(&route.range.span.start)?)));
-        let is_of_old_name =
-            |name: &String| self.old_names.range::<String, _>(name..).next().is_some_and(|it| it.starts_with(name));
-        let counts =
-            |name: &String| name.starts_with(self.prefix) || self.prefix.starts_with(name) || is_of_old_name(name);
+        let counts = |name: &String| name.starts_with(self.prefix) || self.prefix.starts_with(name);
         Ok(named.filter(|(_, name)| counts(name)).collect())
     }
 

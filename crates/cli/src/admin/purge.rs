@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use indicatif::ProgressBar;
 use oncekv_client::Method;
-use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
+use oncekv_placement::purge::{self, Beyond, Carrier, Nodes, Outcome, Problem};
 use oncekv_service::{NodeStatus, Request, Response};
 use oncekv_types::{Format, Key, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
 use serde::Serialize;
@@ -52,12 +52,7 @@ pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cl
     let key = prefix.as_deref().map(Key::user).transpose()?;
     let status = cluster.status().await?;
     let began = oncekv_runtime::Stopwatch::start();
-    let bounds = Bounds {
-        cluster,
-        prefix: prefix.as_deref().unwrap_or_default(),
-        old_names: BTreeSet::new(),
-        can_move: !accept_bounds,
-    };
+    let bounds = Bounds { cluster, prefix: prefix.as_deref().unwrap_or_default(), can_move: !accept_bounds };
     let bar = progress("{spinner} {elapsed}: {msg}");
     let mut carrier = OverHttp {
         cluster,
@@ -229,11 +224,16 @@ fn in_words(error: impl Into<anyhow::Error>) -> String {
 }
 
 impl Carrier for OverHttp<'_> {
-    async fn collect_pieces(&mut self, old_names: &BTreeSet<Key>) -> Result<(), String> {
-        self.bounds.old_names.extend(old_names.iter().map(|key| key.name().into_owned()));
-        let collected = patiently(async || collect_pieces(self.cluster, self.prefix.as_ref(), &self.bar).await)
-            .await
-            .map_err(in_words);
+    async fn collect_pieces(&mut self, beyond: Beyond) -> Result<(), String> {
+        if beyond >= Beyond::Bounds {
+            self.bounds.prefix = "";
+        }
+        // Only the call with the prefix ends its uploads.
+        let collect = async |prefix| patiently(async || collect_pieces(self.cluster, prefix, &self.bar).await).await;
+        let mut collected = collect(self.prefix.as_ref()).await.map_err(in_words);
+        if beyond == Beyond::BoundsAndPieces {
+            collected = collected.and(collect(None).await.map_err(in_words));
+        }
         // Only now are the ranges of dead pieces and parts empty.
         if !self.accept_bounds {
             self.bar.set_message("moving range bounds");
@@ -241,10 +241,6 @@ impl Carrier for OverHttp<'_> {
         }
         self.bounds_left = patiently(async || self.bounds.of_deleted_keys().await).await;
         collected
-    }
-
-    fn has_bounds_left(&self) -> bool {
-        !self.accept_bounds && !self.bounds_left.as_ref().is_ok_and(BTreeSet::is_empty)
     }
 
     fn has_moves(&self) -> bool {

@@ -3,6 +3,7 @@
 use crate::{
     harness::{Cluster, until},
     http::{Node, kv},
+    mirror::mirror,
 };
 use serde_json::json;
 use std::{collections::BTreeSet, fs, io::Write, net::TcpStream, path::Path, thread};
@@ -135,6 +136,19 @@ fn purge_removes_the_range_bounds_that_only_deleted_keys_began_with() {
     // The other range is too large to take this one in by itself.
     cluster.run("purge").text();
     assert_eq!(bounds(), [""; 0]);
+}
+
+#[test]
+fn the_purge_of_a_prefix_at_a_copy_removes_a_bound_that_a_moved_value_s_old_name_began_with() {
+    let [source, target] = ["", "--set range.max_size=1MiB"].map(|more| Cluster::start(&format!("--nodes 1 {more}")));
+    let has_bound = || target.node(1).get("/v1/routes").text().contains(r#""start":"z""#);
+    ["ada", "zoe"].into_iter().for_each(|key| _ = source.node(1).put(key, noise(1 << 20)));
+    mirror(&source, &target, "--once").text();
+    until("it has split", has_bound);
+    source.run("mv zoe trash/1").text();
+    mirror(&source, &target, "--once").text();
+    target.run("purge --prefix trash/").text();
+    assert!(!has_bound());
 }
 
 #[test]

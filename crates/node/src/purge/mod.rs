@@ -14,7 +14,7 @@ pub use old_names::{erase_moves, list_moves};
 pub use unmarked::Unmarked;
 
 use crate::{cx::Cx, reads, recovery::ValueRepair, task::Served, upkeep::erase_tombstones, writes::Leader};
-use oncekv_types::{Span, Step, VersionsLeft};
+use oncekv_types::{Span, Stamp, Step, VersionsLeft};
 use oncekv_wire::RowKind;
 
 /// The keys that it passes keep nothing of what was deleted or overwritten before it began. Unless the purge covers them,
@@ -26,13 +26,14 @@ pub async fn step(
     passed: &Unmarked,
     span: Span,
     is_covered: bool,
+    names_up_to: Option<Stamp>,
 ) -> Served<(Step, VersionsLeft)> {
     let part = reads::confirm(cx, &span).await?;
     let mut end = part.end.clone();
     if is_covered {
         end = leader.installs.drop_outside_copies(cx, part.clone()).await?;
-    } else if let Some(next) = old_names::erase_copied_deletes(cx, part.clone()).await? {
-        end = next;
+    } else if let Some(up_to) = names_up_to {
+        end = old_names::erase_all_up_to(cx, part.clone(), up_to).await?;
     }
     if end == span.start {
         return Ok((Step { keys: 0, next: end }, VersionsLeft::default()));

@@ -19,7 +19,8 @@ const ROOM_WITHIN: Duration = Duration::from_secs(3);
 pub async fn drop_names(cx: &Cx, span: Span) -> Served<Key> {
     let (start, (view, most_receipts)) =
         (span.start.clone(), cx.env(|env| (env.store.view().clone(), 50 * env.settings.step_keys)));
-    let (names, next) = cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, most_receipts))).await??;
+    let limits = (most_receipts, ENTRY_BYTES.min(cx.env(|env| env.least_step_bytes()) as usize));
+    let (names, next) = cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, limits))).await??;
     drop(view);
     if names.is_empty() {
         return Ok(next);
@@ -53,14 +54,14 @@ async fn await_room(cx: &Cx, start: &Key, rows: usize) -> Served<()> {
 }
 
 /// The first receipts that may name a deleted key, and where to go on.
-fn list(view: &View, span: Span, most_receipts: usize) -> Result<(Vec<ReceiptName>, Key)> {
+fn list(view: &View, span: Span, (most_receipts, most_bytes): (usize, usize)) -> Result<(Vec<ReceiptName>, Key)> {
     let (mut names, mut bytes, mut last) = (Vec::new(), 0, None::<(Key, bool)>);
     for (number, row) in receipts::within(view, &span, &[]).enumerate() {
         let (receipt_key, receipt) = row?;
         let Some(name) = receipts::name(&receipt_key) else { continue };
         let known = last.as_ref().filter(|(key, _)| *key == name.key).map(|&(_, is_deleted)| is_deleted);
         // A step that drops no name must at least get past its first key.
-        if bytes >= ENTRY_BYTES || (number >= most_receipts && known.is_none() && name.key > span.start) {
+        if bytes >= most_bytes || (number >= most_receipts && known.is_none() && name.key > span.start) {
             return Ok((names, name.key));
         }
         let is_deleted = known.map_or_else(|| view.item(&name.key).map(|item| item.is_none()), Ok)?;

@@ -1,4 +1,5 @@
 //! The names that values had before they were moved into a purge's prefix. They lie anywhere, and only the records of moves lead to them.
+//! Where one of those may be missing, the purge erases every name that a delete or a move has left until then.
 
 use super::names;
 use crate::{
@@ -6,17 +7,26 @@ use crate::{
     reads,
     replicas::tombstones,
     task::Served,
-    upkeep::{erase_listed_tombstones, erase_tombstones, moves},
+    upkeep::{erase_listed_tombstones, erase_tombstones_where, moves},
 };
 use oncekv_service::Response;
 use oncekv_storage::{Result, View};
-use oncekv_types::{FolderDigest, Key, Move, MoveName, MoveTargets, Span, Stamp, Step};
+use oncekv_types::{FolderDigest, Key, Move, MoveName, MoveTargets, Span, Stamp, Step, Tombstone};
 
 /// Serves [`oncekv_service::Request::ListMoves`].
 pub async fn list_moves(cx: &Cx, first: MoveName, end: Key, targets: MoveTargets) -> Served<Response> {
     let part = reads::confirm(cx, &Span { start: first.from.clone(), end }).await?;
+    let (stamps, now, keep) = cx.with(|replicas, env| {
+        let own = replicas.serving(&part.start).ok_or_else(|| env.elsewhere(&part.start))?;
+        Served::Ok((own.stamps(), env.clock.time(), env.settings.keep_changes))
+    })?;
+    let has_taken_values = stamps.may_have_taken_values() && targets.spans.iter().any(|span| span.overlaps(&part));
+    // Without a rule of history, what such a move has left is long gone by then.
+    let is_recent = |last: Stamp| now.0 < last.reached_at().0 + 2 * keep.as_millis() as u64;
+    let last = stamps.last_unrecorded_move();
+    let unrecorded_up_to = (last > Stamp(0) && (stamps.has_kept || is_recent(last))).then_some(last);
     let (found, next) = moves::list(cx, first, part.end, move |moved| targets.contains(&moved.to.key)).await?;
-    Ok(Response::Moves { names: found.iter().map(Move::name).collect(), next })
+    Ok(Response::Moves { names: found.iter().map(Move::name).collect(), next, has_taken_values, unrecorded_up_to })
 }
 
 /// Serves [`oncekv_service::Request::EraseMoves`]. The records go last, so that a purge which is run again finds what is left.
@@ -58,15 +68,28 @@ pub async fn erase_moves(cx: &Cx, mut moved: Vec<MoveName>) -> Served<Step> {
         rest.start = names::drop_names(cx, rest.clone()).await?;
     }
     let keys = moved.len() as u64;
-    moves::erase(cx, moved, last).await.map(|()| Step { keys, next: rest.end })
+    moves::erase(cx, moved, last, false).await.map(|()| Step { keys, next: rest.end })
 }
 
-/// A copy gets a move as a delete and a put, so each delete that it has installed may be of an old name. For a span in a range
-/// that is led here. Returns where the next step begins, unless the range has had none.
-pub async fn erase_copied_deletes(cx: &Cx, span: Span) -> Served<Option<Key>> {
-    let last = cx.with(|replicas, _| replicas.owner(&span.start).map(|own| own.stamps().last_copied_delete()));
-    let Some(last) = last.filter(|&last| last > Stamp(0)) else { return Ok(None) };
-    erase_tombstones(cx, span, move |tombstone| tombstone.stamp <= last).await.map(Some)
+/// Erases the names that deletes and moves have left up to then: any may be an old name. So may that of a move with a record, since
+/// the next move of its value may have none. For a span in a range that is led here. Returns where the next step begins.
+pub async fn erase_all_up_to(cx: &Cx, span: Span, up_to: Stamp) -> Served<Key> {
+    let first = MoveName { from: span.start.clone(), to: Key::default() };
+    let (mut found, next) = moves::list(cx, first, span.end.clone(), move |moved| moved.to.began <= up_to).await?;
+    let last = found.iter().map(|moved| moved.stamp).fold(up_to, Stamp::max);
+    let mut end = if next.from < span.end { span.end.min(next.from.history().end) } else { span.end };
+    let rest = |end| Span { start: span.start.clone(), end };
+    // The last of a name's kept versions may go long after its move.
+    let is_due = move |view: &View, key: &Key, tombstone: &Tombstone| {
+        let is_gone = || Result::Ok(view.keys(&key.client_key().with_history()).next().transpose()?.is_none());
+        Ok(tombstone.stamp <= last || (key.is_history_tombstone() && is_gone()?))
+    };
+    end = erase_tombstones_where(cx, rest(end), is_due).await?;
+    if end > span.start {
+        end = names::drop_names(cx, rest(end)).await?;
+    }
+    found.retain(|moved| moved.from < end);
+    moves::erase_listed(cx, &found, false).await.map(|()| end.min(next.from))
 }
 
 /// For a span that the purge covers, in a range that is led here. Returns where the next step begins.
@@ -75,5 +98,5 @@ pub async fn erase_moves_from(cx: &Cx, span: Span) -> Served<Key> {
         return Ok(span.end);
     }
     let (found, next) = moves::list(cx, MoveName { from: span.start, to: Key::default() }, span.end, |_| true).await?;
-    moves::erase_listed(cx, &found).await.map(|()| next.from)
+    moves::erase_listed(cx, &found, false).await.map(|()| next.from)
 }

@@ -96,7 +96,10 @@ pub(super) fn apply(
                 }
             }
         }
-        Command::EraseMoves { names, up_to } => {
+        Command::EraseMoves { names, up_to, is_early } => {
+            if is_early {
+                replica.stamps.note_unrecorded_move();
+            }
             names.iter().try_for_each(|name| super::moves::erase(env.store.writable(custody), name, up_to))?
         }
         Command::EraseKept(keys) => Applying { replicas, env, range, as_of, time }.erase_kept(&keys)?,

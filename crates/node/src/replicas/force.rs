@@ -196,7 +196,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
                 staged: last,
                 has_staged,
                 has_moves: true,
-                last_copied_delete: known.last_copied_delete(),
+                last_unrecorded_move: last,
             },
         ),
         greatest_order: greatest_order.filter(|order| *order >= last),

@@ -227,7 +227,7 @@ impl Applying<'_> {
                 continue;
             }
             if !is_dropped {
-                self.replicas.at(self.range).stamps.note_copied_delete();
+                self.replicas.at(self.range).stamps.note_unrecorded_move();
             }
             for gone in [Some(&at), (!is_dropped).then_some(&to)].into_iter().flatten() {
                 self.env.store.view().item(gone)?.iter().for_each(|record| self.delete(gone, record));

@@ -17,9 +17,7 @@ use futures_util::{
     future::{BoxFuture, ready},
 };
 use oncekv_service::{KnownCopies, Request, Response};
-use oncekv_types::{
-    BatchOutcome, ByteRange, CutRequest, Error, Format, Formats, Key, MoveName, NameHash, NodeId, Outcome, Span,
-};
+use oncekv_types::{BatchOutcome, ByteRange, CutRequest, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Span};
 use oncekv_wire::{Op, Refusal};
 use std::time::Duration;
 
@@ -125,7 +123,11 @@ impl Services {
         match request {
             Request::Write(_) | Request::Batch(_) | Request::DeleteSpan(_) => now(Err(cx.elsewhere(&Key::END))),
             Request::Flush(_) | Request::AwaitChange { .. } if !is_from_client => now(Err(cx.elsewhere(&Key::END))),
-            Request::Install(_) | Request::NoteBlind { .. } | Request::EraseMoves(_) | Request::Cut(_)
+            Request::Install(_)
+            | Request::NoteBlind { .. }
+            | Request::ListMoves { .. }
+            | Request::EraseMoves(_)
+            | Request::Cut(_)
                 if is_too_early() =>
             {
                 now(Err(Error::Unavailable.into()))
@@ -214,17 +216,23 @@ impl Services {
 
             // Purges.
             Request::DropBases(span) => hop.at(leader_of(&span.start), async move {
-                let (step, _) = purge::step(cx, &self.repair, &self.leader, &self.unmarked, span.clone(), true).await?;
+                let (step, _) =
+                    purge::step(cx, &self.repair, &self.leader, &self.unmarked, span.clone(), true, None).await?;
                 Ok(Response::Step(step))
             }),
-            Request::PurgeStep { span, is_covered } => hop.at(leader_of(&span.start), async move {
-                let (step, left) =
-                    purge::step(cx, &self.repair, &self.leader, &self.unmarked, span.clone(), *is_covered).await?;
+            Request::PurgeStep { span, is_covered, names_up_to } => hop.at(leader_of(&span.start), async move {
+                let (step, left) = purge::step(
+                    cx,
+                    &self.repair,
+                    &self.leader,
+                    &self.unmarked,
+                    span.clone(),
+                    *is_covered,
+                    *names_up_to,
+                )
+                .await?;
                 Ok(Response::PurgeStep(step, left))
             }),
-            Request::ListMoves { end, .. } if is_too_early() => {
-                now(Ok(Response::Moves { names: Vec::new(), next: MoveName { from: end.clone(), to: Key::default() } }))
-            }
             Request::ListMoves { first, end, targets } => hop.at(reader_of(&first.from), async move {
                 purge::list_moves(cx, first.clone(), end.clone(), targets.clone()).await
             }),

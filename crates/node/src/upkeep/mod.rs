@@ -14,5 +14,6 @@ pub use expiry::{compare_clocks_forever, expire_forever};
 pub use orphans::{Orphans, has_orphans};
 pub use survey::survey_forever;
 pub use tombstones::{
-    erase_listed as erase_listed_tombstones, erase_some as erase_tombstones, expire_tombstones_forever,
+    erase_listed as erase_listed_tombstones, erase_some as erase_tombstones,
+    erase_some_where as erase_tombstones_where, expire_tombstones_forever,
 };

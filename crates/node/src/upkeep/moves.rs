@@ -6,7 +6,7 @@ use crate::{
     cx::Cx,
     reads,
     records::page,
-    replicas::{intents, moves, retained},
+    replicas::{intents, moves, retained, tombstones},
     routing::{Router, Who},
     task::{FIND_WITHIN, Fail, Served, survive},
 };
@@ -136,10 +136,25 @@ pub async fn expire_moves_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
             let life_ms = (keep + 2 * keep / WALKS_IN_A_LIFE).as_millis() as u64;
             let before = Stamp::at(ClusterTime(cx.env(|env| env.clock.time()).0.saturating_sub(life_ms)));
             for span in led_spans(&cx, |own, _| own.stamps().has_moves()) {
-                survive(erase_where(&cx, span, |moved| async move { Ok(moved.stamp < before) }).await)?;
+                let is_due = async |moved: Move| Ok(moved.stamp < before && !has_traces(&cx, moved).await?);
+                survive(erase_where(&cx, span, is_due, false).await)?;
             }
         }
     }
+}
+
+/// Whether the old name still has rows that the move has left. Its kept versions may last for years, and then leave a tombstone.
+async fn has_traces(cx: &Cx, Move { from, stamp, .. }: Move) -> Served<bool> {
+    let look = move |view: &View| {
+        Result::Ok(match view.items(&from.with_history()).next().transpose()? {
+            Some((_, newest)) => newest.item.stamp() <= stamp,
+            None => {
+                tombstones::get(view, &from)?.is_some_and(|tombstone| tombstone.stamp <= stamp)
+                    || tombstones::get(view, &from.history_tombstone())?.is_some()
+            }
+        })
+    };
+    Ok(cx.read_index(&cx.env(|env| env.store.view().clone()), look).await?)
 }
 
 /// A member that is behind needs the records of the values that still exist. It needs the others gone, or no delete makes room there.
@@ -155,11 +170,11 @@ async fn make_room(cx: &Cx, router: &Router, span: Span) -> Served<()> {
     let is_due = |moved: Move| async move {
         Ok(if has_all_members { moved.stamp <= last } else { follow(cx, router, moved.to).await?.is_empty() })
     };
-    erase_where(cx, span.clone(), is_due).await
+    erase_where(cx, span.clone(), is_due, true).await
 }
 
 /// Within a range that is led here.
-async fn erase_where<F>(cx: &Cx, span: Span, is_due: impl Fn(Move) -> F) -> Served<()>
+async fn erase_where<F>(cx: &Cx, span: Span, is_due: impl Fn(Move) -> F, is_early: bool) -> Served<()>
 where
     F: Future<Output = Served<bool>>,
 {
@@ -173,22 +188,22 @@ where
         for (moved, verdict) in listed.into_iter().zip(verdicts) {
             due.extend((survive(verdict)? == Some(true)).then_some(moved));
         }
-        erase_listed(cx, &due).await?;
+        erase_listed(cx, &due, is_early).await?;
     }
     Ok(())
 }
 
 /// They are all in one range, which is led here.
-pub async fn erase_listed(cx: &Cx, due: &[Move]) -> Served<()> {
+pub async fn erase_listed(cx: &Cx, due: &[Move], is_early: bool) -> Served<()> {
     let Some(up_to) = due.iter().map(|moved| moved.stamp).max() else { return Ok(()) };
-    erase(cx, due.iter().map(Move::name).collect(), up_to).await
+    erase(cx, due.iter().map(Move::name).collect(), up_to, is_early).await
 }
 
 /// The same.
-pub async fn erase(cx: &Cx, names: Vec<MoveName>, up_to: Stamp) -> Served<()> {
+pub async fn erase(cx: &Cx, names: Vec<MoveName>, up_to: Stamp, is_early: bool) -> Served<()> {
     let start = names[0].from.clone();
     await_room(cx, &start, names.len()).await?;
-    commit(cx, &start, Command::EraseMoves { names, up_to }).await
+    commit(cx, &start, Command::EraseMoves { names, up_to, is_early }).await
 }
 
 /// As many of the wanted ones here as an entry can name, and where to go on. The last page ends with the old name `end`.

@@ -50,6 +50,15 @@ async fn erase_all(cx: &Cx, mut span: Span, is_due: impl Fn(&Tombstone) -> bool 
 
 /// Takes one step within a range that is led here, and returns where the next begins.
 pub async fn erase_some(cx: &Cx, span: Span, is_due: impl Fn(&Tombstone) -> bool + Send + 'static) -> Served<Key> {
+    erase_some_where(cx, span, move |_, _, tombstone| Ok(is_due(tombstone))).await
+}
+
+/// The same, for a test that looks at other rows.
+pub async fn erase_some_where(
+    cx: &Cx,
+    span: Span,
+    is_due: impl Fn(&View, &Key, &Tombstone) -> Result<bool> + Send + 'static,
+) -> Served<Key> {
     let (start, (view, step_keys)) =
         (span.start.clone(), cx.env(|env| (env.store.view().clone(), env.settings.step_keys)));
     let around = FolderDigest::around(&span);
@@ -79,7 +88,7 @@ fn list(
     view: &View,
     span: Span,
     step_keys: usize,
-    is_due: impl Fn(&Tombstone) -> bool,
+    is_due: impl Fn(&View, &Key, &Tombstone) -> Result<bool>,
 ) -> Result<(Vec<(Key, Stamp)>, Key)> {
     let (mut due, mut bytes) = (Vec::new(), 0);
     for (number, row) in tombstones::within(view, &span).enumerate() {
@@ -87,7 +96,7 @@ fn list(
         if due.len() >= step_keys || bytes >= ENTRY_BYTES || number >= 16 * step_keys {
             return Ok((due, key));
         }
-        if is_due(&tombstone) {
+        if is_due(view, &key, &tombstone)? {
             bytes += key.raw().len();
             due.push((key, tombstone.stamp));
         }

@@ -17,7 +17,7 @@ use oncekv_types::{
     Version, VersionId, Write,
 };
 
-fn tell_keeping_all(shape: Shape, story: impl Fn(&mut Cluster)) {
+pub fn tell_keeping_all(shape: Shape, story: impl Fn(&mut Cluster)) {
     tell(shape, |cluster| {
         cluster.keep_versions(&[("", Keep::default())]);
         story(cluster);

@@ -24,6 +24,6 @@ fn the_record_of_a_move() {
     let (term, moved) = (oncekv_types::Term(1), Some(moved().into()));
     golden.record(oncekv_wire::Entry { term, command: "c".into(), value: None, kept: false, moved });
     golden.record(RowHorizons { has_moves: true, ..RowHorizons::default() });
-    golden.record(RowHorizons { last_copied_delete: Stamp(5), ..RowHorizons::default() });
+    golden.record(RowHorizons { last_unrecorded_move: Stamp(5), ..RowHorizons::default() });
     insta::assert_snapshot!(golden);
 }

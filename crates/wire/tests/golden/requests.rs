@@ -156,7 +156,8 @@ fn requests() {
         Request::CleanBundles(vec![DIRTY]),
         Request::Batch(crate::batches::batch()),
         Request::DropBases(span()),
-        Request::PurgeStep { span: span(), is_covered: true },
+        Request::PurgeStep { span: span(), is_covered: true, names_up_to: None },
+        Request::PurgeStep { span: span(), is_covered: false, names_up_to: Some(oncekv_types::Stamp(1)) },
         Request::ListMoves {
             first: crate::moves::name(),
             end: key(),
@@ -333,7 +334,12 @@ fn answers() {
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
         Response::PurgeStep(Step { keys: 1, next: key() }, oncekv_types::VersionsLeft { versions: 2, deleted_keys: 3 }),
-        Response::Moves { names: vec![crate::moves::name()], next: Default::default() },
+        Response::Moves {
+            names: vec![crate::moves::name()],
+            next: Default::default(),
+            has_taken_values: true,
+            unrecorded_up_to: Some(oncekv_types::Stamp(1)),
+        },
         Response::Batched(oncekv_types::BatchOutcome::GuardFailed),
         Response::DirtyBundles(oncekv_types::DirtyBundles {
             flags: vec![DIRTY],

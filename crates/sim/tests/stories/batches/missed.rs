@@ -111,31 +111,25 @@ fn leave_an_intent(misses_resolution: fn(usize, usize) -> bool) {
     });
 }
 
-/// The new name's range is the lower, and so is forced first.
 #[test]
 fn a_value_whose_move_the_survivor_has_only_logged_gets_its_new_name() {
-    tell_on_ranges(3, true, |cluster| {
-        let (from, to) = (name(NAMES - 1), "front-0");
-        let ([leader, other, behind], value) = (members(cluster, &from), value_of(cluster, &from));
-        hold_back_a_follower(cluster, behind, to);
-        cluster.cut_off_after_a_move(behind);
-        applied(cluster.call(leader, move_request(&from, to)));
-        assert_eq!(cluster.retained(behind), 0);
-        let named = lose(cluster, [leader, other]);
-        cluster.sleep(secs(10));
-        assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [None, value]);
-        assert!(named.contains(&key(to)));
-    });
+    only_log_a_move(None);
 }
 
 #[test]
 fn a_value_whose_move_the_survivor_has_only_logged_gets_its_new_name_though_the_old_one_is_taken_again() {
+    only_log_a_move(Some("another"));
+}
+
+/// The new name's range is the lower, and so is forced first.
+fn only_log_a_move(next_value: Option<&'static str>) {
     tell_on_ranges(3, true, |cluster| {
         let (from, to) = (name(NAMES - 1), "front-0");
-        let ([.., behind], value) = (members(cluster, &from), value_of(cluster, &from));
-        hold_back_a_follower(cluster, behind, to);
-        let leader = members(cluster, &from)[0];
-        let other = 3 - leader - behind;
+        let ([leader, mut other, mut behind], value) = (members(cluster, &from), value_of(cluster, &from));
+        if members(cluster, to)[0] == behind {
+            (other, behind) = (behind, other);
+        }
+        cluster.hold_back(behind, &[key(to)]);
         // From the move on, the leader hears no acknowledgement.
         let (mut holds_back, mut has_moved) = (cluster.script.censor.take().expect("it was just set"), false);
         cluster.script.censor = Some(Box::new(move |sender, receiver, message| {
@@ -145,28 +139,35 @@ fn a_value_whose_move_the_survivor_has_only_logged_gets_its_new_name_though_the_
         }));
         cluster.submit(leader, move_request(&from, to));
         cluster.sleep(ms(150));
-        cluster.submit(leader, Request::Write(Cluster::write_of(&from, Some("another".into()))));
+        if let Some(next) = next_value {
+            cluster.submit(leader, Request::Write(Cluster::write_of(&from, Some(next.into()))));
+        }
         cluster.sleep(ms(100));
         [leader, other].into_iter().for_each(|node| cluster.kill(node));
         assert_eq!(cluster.retained(behind), 0);
-        lose(cluster, [leader, other]);
-        let another = Value::new("another".into()).fingerprint();
-        assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [Some(another), value]);
+        assert!(lose(cluster, [leader, other]).contains(&key(to)));
+        let next = next_value.map(|next| Value::new(next.into()).fingerprint());
+        assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [next, value]);
     });
 }
 
 #[test]
 fn a_recovery_names_a_value_whose_move_is_only_logged_by_a_survivor_that_lacks_the_new_name_s_range() {
     tell_on_ranges(4, true, |cluster| {
-        let to = "front-0";
-        let targets = members(cluster, to);
-        let survivor = cluster.nodes().find(|node| !targets.contains(node)).expect("there are four");
-        let from = (0..NAMES).map(name).rfind(|it| members(cluster, it).contains(&survivor)).expect("it has ranges");
-        let (lost, behind): (Vec<_>, Vec<_>) = targets.iter().partition(|node| members(cluster, &from).contains(node));
-        hold_back_a_follower(cluster, survivor, to);
-        hold_back_a_follower(cluster, behind[0], to);
+        // The old name is the greater. Two members of its range, with both leaders, are in the other's too.
+        let all = Vec::from_iter((0..NAMES).map(|number| (name(number), members(cluster, &name(number)))));
+        let mut pairs =
+            all.iter().flat_map(|from| all.iter().take_while(move |to| *to != from).map(move |to| (from, to)));
+        let outsider = |own: &[usize; 3], other: &[usize; 3]| own[1..].iter().copied().find(|it| !other.contains(it));
+        let (from, to, sources, survivor, behind) = pairs
+            .find_map(|((from, sources), (to, targets))| {
+                Some((from, format!("{to}-new"), sources, outsider(sources, targets)?, outsider(targets, sources)?))
+            })
+            .expect("some ranges lie so");
+        let (to, lost) = (to.as_str(), Vec::from_iter(sources.iter().copied().filter(|&node| node != survivor)));
+        cluster.hold_back(behind, &[key(to)]);
         cluster.cut_off_after_a_move(survivor);
-        applied(cluster.call(lost[0], move_request(&from, to)));
+        applied(cluster.call(lost[0], move_request(from, to)));
         assert!(lose(cluster, [lost[0], lost[1]]).contains(&key(to)));
     });
 }
@@ -241,13 +242,19 @@ fn a_value_keeps_a_name_though_the_survivor_has_a_later_put_of_a_name_that_it_ha
     }
 }
 
-/// The node leads nothing, and from now on gets nothing of that key's range.
-fn hold_back_a_follower(cluster: &mut Cluster, node: usize, name: &str) {
-    cluster.kill(node);
-    cluster.sleep(secs(3));
-    cluster.start(node);
-    cluster.sleep(secs(3));
-    cluster.hold_back(node, &[key(name)]);
+#[test]
+fn a_purge_erases_a_value_s_first_name_though_a_recovery_has_lost_the_record_of_its_next_move() {
+    tell_on_ranges(3, true, |cluster| {
+        let (first, between) = ("front-00-diagnosis", "front-20-between");
+        version(cluster.put(0, first, 100));
+        let (_, others) = leave_behind(cluster, between);
+        rename(cluster, first, between);
+        rename(cluster, between, "front-z/note");
+        lose(cluster, others);
+        cluster.wait_until_healthy();
+        assert_eq!(cluster.purge(Some(key("front-z/"))).problems, []);
+        assert_eq!(cluster.holders(b"diagnosis"), [0; 0]);
+    });
 }
 
 #[test]

@@ -9,8 +9,8 @@ use crate::{
 use oncekv_service::{Answer, Order, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{
-    Change, Condition, DeleteSpan, Error, Keep, Key, Limit, Outcome, PageSize, Scan, Space, Span, Version, VersionId,
-    Write,
+    Action, Change, Condition, DeleteSpan, Error, Keep, Key, Limit, Operation, Outcome, PageSize, Scan, Source, Space,
+    Span, Version, VersionId, Write,
 };
 use oncekv_wire::{Message, Op};
 use std::time::Duration;
@@ -131,6 +131,23 @@ fn a_purge_rewrites_no_receipt_while_an_index_is_short_of_room() {
         (0..stored).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
         await_put(cluster);
         assert!(matches!(cluster.call(0, Request::DropBases(span)), Ok(Response::Step(_))));
+    });
+}
+
+#[test]
+fn a_purge_erases_the_old_name_in_a_receipt_though_a_short_index_has_dropped_the_record_of_its_move() {
+    tell(shape(), |cluster| {
+        let (from, to) = ("front-inbox/diagnosis", "front-account/note");
+        let put = Write { idempotency_key: Some("once".into()), ..Cluster::write_of(from, Some("text".into())) };
+        version(cluster.call(0, Request::Write(put)));
+        cluster.call(0, batch(vec![Operation::new(key(to), Action::Move(Source::new(key(from))))])).unwrap();
+        let (_, stored) = fill_a_small_disk(cluster, Load::key);
+        assert!((0..2000).any(|number| keyed_delete(cluster, &format!("gone/{number:0900}")).is_err()));
+        cluster.sleep(secs(5));
+        (0..stored).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
+        await_put(cluster);
+        assert_eq!(cluster.purge(Some(key("front-account/"))).problems, []);
+        assert_eq!(cluster.holders(b"diagnosis"), [0; 0]);
     });
 }
 

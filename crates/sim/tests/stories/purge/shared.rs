@@ -5,8 +5,8 @@
 use super::{MARK, holders, insist, noise, purge_under};
 use crate::{
     batches::{applied, batch, key},
-    tell, version,
-    versions::{erase, history},
+    in_oldest_format, tell, version,
+    versions::{erase, history, tell_keeping_all},
 };
 use oncekv_service::Request;
 use oncekv_sim::{Cluster, Reader, Shape, ms, secs};
@@ -87,6 +87,38 @@ fn the_purge_of_a_prefix_erases_the_old_name_of_a_value_that_was_moved_into_it()
         cluster.delete(0, "front-account/note").unwrap();
         purge_under(cluster, Some(key("front-account/")));
         assert!(holders(cluster, b"diagnosis").is_empty(), "the old name has stayed");
+    });
+}
+
+#[test]
+fn the_purge_of_a_prefix_erases_the_old_name_of_a_value_that_was_moved_before_format_7() {
+    for is_upgraded in [false, true] {
+        tell(in_oldest_format(Shape::default()), |cluster| {
+            save(cluster, "front-inbox/diagnosis", b"text");
+            applied(cluster.call(0, batch(vec![rename("front-inbox/diagnosis", "front-account/note")])));
+            if is_upgraded {
+                cluster.nodes().for_each(|node| cluster.upgrade(node));
+                cluster.finish_upgrade();
+            }
+            purge_under(cluster, Some(key("front-account/")));
+            assert_eq!(holders(cluster, b"diagnosis"), [0; 0]);
+        });
+    }
+}
+
+#[test]
+fn the_purge_of_a_prefix_erases_an_old_name_whose_kept_versions_have_outlasted_changes_keep() {
+    let mut shape = Shape::default();
+    shape.settings.keep_changes = secs(40);
+    tell_keeping_all(shape, |cluster| {
+        let name = "front-inbox/diagnosis";
+        let first = save(cluster, name, b"text");
+        applied(cluster.call(0, batch(vec![rename(name, "front-account/note")])));
+        cluster.sleep(secs(100));
+        let (_, marker, _) = cluster.scan_versions(0, key(name).with_history()).unwrap().remove(0);
+        [first, marker.first_version()].into_iter().for_each(|version| _ = erase(cluster, name, version).unwrap());
+        purge_under(cluster, Some(key("front-account/")));
+        assert_eq!(holders(cluster, b"diagnosis"), [0; 0]);
     });
 }
 
