@@ -82,7 +82,8 @@ impl ValueRepair {
         env.peers.set_behind(is_behind);
         env.peers.set_lacks_drive(env.store.lacks_drive());
         let is_allowed = env.formats.active() >= Format::SEVENTH;
-        env.store.set_drive_policy(DrivePolicy { is_allowed, lost_after: Some(env.settings.repair_after) });
+        let has_peers = replicas.iter().all(|it| it.range().voters().any(|node| node != env.id));
+        env.store.set_drive_policy(DrivePolicy { is_allowed, has_peers, lost_after: Some(env.settings.repair_after) });
         env.store.set_duty(Duty { leads, is_behind, is_repairing, hurry });
     }
 

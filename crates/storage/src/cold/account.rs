@@ -232,7 +232,7 @@ impl Account {
     }
 
     /// Begins its next errand, if it has one.
-    pub fn tend(&mut self, folder: u64, removal: Removal, cx: &mut Context) {
+    pub fn tend(&mut self, folder: u64, removal: Removal, has_peers: bool, cx: &mut Context) {
         let is_free = self.errand.is_none() && cx.now >= self.rests_until && !self.lapses.are_too_many();
         let Some(mount) = self.mount.filter(|_| is_free) else { return };
         if self.saved.as_ref().is_none_or(|saved| self.known.next_file + FILES_AHEAD / 2 > saved.next_file)
@@ -256,7 +256,10 @@ impl Account {
         } else if let Some(file) = self.next_to_remove(&cx.space.cold) {
             file.segment().into_iter().for_each(|id| self.close(id));
             Some((Errand::Remove(file), Some(DriveJob::Remove(file))))
-        } else if let Some((id, is_ruined)) = self.ruins.check_next(cx) {
+        } else if removal == Removal::All
+            && has_peers
+            && let Some((id, is_ruined)) = self.ruins.check_next(cx)
+        {
             Some((Errand::Check(id, is_ruined), None))
         } else if let Some(id) = self.refill.as_ref().filter(|it| !it.is_surveyed()).map(|it| it.id) {
             Some((Errand::Survey(id, survey(id, cx)), None))

@@ -28,6 +28,8 @@ pub const SHORT_PERCENT: u64 = 5;
 pub struct DrivePolicy {
     /// Whether format 7 is active. Until then no drive is taken into use.
     pub is_allowed: bool,
+    /// Whether each range has another node to repair its values from.
+    pub has_peers: bool,
     /// A drive that has been away this long is lost, and so is one that has come and gone for this long. With `None` it is waited for.
     pub lost_after: Option<Duration>,
 }
@@ -244,7 +246,7 @@ impl Drives {
     }
 
     pub fn tend(&mut self, removal: Removal, cx: &mut Context) {
-        self.accounts.iter_mut().for_each(|drive| drive.tend(self.folder, removal, cx));
+        self.accounts.iter_mut().for_each(|drive| drive.tend(self.folder, removal, self.policy.has_peers, cx));
     }
 
     /// Whether any is away or lost, and not just about to be up.

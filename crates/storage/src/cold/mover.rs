@@ -225,20 +225,14 @@ impl Mover {
         self.emptying.get_mut(&number).expect("it has a job under way")
     }
 
-    /// For blobs that were read to be moved, and have failed their check.
-    pub fn on_faults<'a>(
-        &mut self,
-        finder: Finder,
-        blobs: impl Iterator<Item = &'a Located>,
-        drives: &mut Drives,
-        cx: &Context,
-    ) {
+    /// For blobs that were read to be moved, and that their file is proved not to have.
+    pub fn on_absent(&mut self, finder: Finder, blobs: &[&Located], drives: &mut Drives, cx: &Context) {
         let Finder::Drive(number) = finder else { return };
         let listings = self.emptying(number).listings;
         // After another listing it may be another copy of the drive.
         if let Some(drive) = drives.accounts.iter_mut().find(|it| (it.known.number, it.listings) == (number, listings))
         {
-            blobs.for_each(|blob| drive.ruins.note_failure(blob, &cx.space.cold));
+            blobs.iter().for_each(|blob| drive.ruins.note_failure(blob, &cx.space.cold));
         }
     }
 

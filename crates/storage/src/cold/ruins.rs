@@ -1,5 +1,8 @@
 //! Frees the room of a file in which every live blob has failed its check, as most do in a very old copy of a drive.
 //!
+//! Only other bytes, or the file's end, prove that. A read that fails proves nothing. It is a last resort, once no blob
+//! can leave the flash, and never on a node with no peer to repair them from.
+//!
 //! Their repair needs that room, and goes in key order, so it would empty no file until its end. The file's account stays,
 //! as that of one which has [gone](crate::space::State::Gone). So its blobs are found again if the current drive returns.
 

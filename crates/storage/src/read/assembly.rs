@@ -40,8 +40,12 @@ impl Assembly {
 
     /// Does nothing the second time.
     pub fn run(&self, regions: &[Result<Bytes>]) {
-        let State { source, covers, found: Found { wanted, values, faults, recovered, met_away_drive }, to_cache } =
-            &mut *self.state();
+        let State {
+            source,
+            covers,
+            found: Found { wanted, values, faults, mismatched, recovered, met_away_drive },
+            to_cache,
+        } = &mut *self.state();
         let Some(covers) = covers.take() else { return };
         let piece = |extent: &Extent| {
             let starts = |cover: &Extent| (cover.segment, cover.offset_bytes);
@@ -63,7 +67,10 @@ impl Assembly {
                     *value = Some(found);
                     recovered.extend((blob.slot.damaged && !blob.place().is_on_flash()).then_some(at));
                 }
-                Ok(None) => faults.push((at, "wrong checksum".into())),
+                Ok(None) => {
+                    faults.push((at, "wrong checksum".into()));
+                    mismatched.push(at);
+                }
                 Err(DiskError::Away(_)) => *met_away_drive = true,
                 Err(error) => faults.push((at, error.to_string())),
             }

@@ -48,6 +48,8 @@ pub struct Found {
     pub values: Vec<Option<Value>>,
     /// The position of each blob that could not be read, and why not.
     pub faults: Vec<(usize, String)>,
+    /// Those of them that were read, and have other bytes. A failed read may have met only a neighbour's bad sector.
+    pub mismatched: Vec<usize>,
     /// The position of each that is listed for repair, and that a drive has given intact.
     pub recovered: Vec<usize>,
     /// Then some blobs have no value, and yet no fault.

@@ -263,8 +263,12 @@ impl Store {
 
     fn queue_to_move(&mut self, finder: Finder, job: JobId, done: Done) -> Result<()> {
         let mut found = self.finish_read(job, done)?;
-        let failed = found.faults.iter().map(|(at, _)| &found.wanted[*at]);
-        self.with_cold(|cold, cx| cold.mover.on_faults(finder, failed, &mut cold.drives, cx));
+        let is_cut_off = |it: &Extent| self.space.cold.get(it.segment).is_some_and(|file| it.end_bytes() > file.backed);
+        let is_absent =
+            |at: &usize| found.mismatched.contains(at) || found.wanted[*at].place().extents().iter().any(is_cut_off);
+        let absent =
+            Vec::from_iter(found.faults.iter().map(|(at, _)| *at).filter(is_absent).map(|at| &found.wanted[at]));
+        self.with_cold(|cold, cx| cold.mover.on_absent(finder, &absent, &mut cold.drives, cx));
         if self.erasure.is_under_way() {
             // The copy of a dead blob could land in a file that has been erased already.
             for (blob, value) in found.wanted.iter().zip(&mut found.values) {

@@ -34,6 +34,8 @@ pub struct Bays {
     pub mounted: BTreeMap<String, (MountId, Platter)>,
     mounts: u64,
     pub written_bytes: u64,
+    /// All reads then fail, as they do at a bad sector.
+    pub fails_reads: bool,
     /// Each drive's id, with each file that has been made on it.
     made: BTreeSet<(u64, FileId)>,
 }
@@ -85,6 +87,9 @@ impl Bays {
             return Done::Failed(DiskError::Away("it is unmounted".into()));
         };
         match job {
+            DriveJob::Read { regions, .. } if self.fails_reads => {
+                return Done::Read(vec![Err(DiskError::Unreadable("a bad sector".into())); regions.len()]);
+            }
             DriveJob::Read { regions, .. } => {
                 let mut read = |region| platter.bytes(region).map(|bytes| Bytes::copy_from_slice(bytes));
                 let gone = || DiskError::Unreadable("it is gone, or short".into());

@@ -43,7 +43,7 @@ impl Node {
             rng: StdRng::seed_from_u64(1),
             aged_keys: AGED_KEYS,
         };
-        node.rig.policy = DrivePolicy { is_allowed: true, lost_after: Some(LOST_AFTER) };
+        node.rig.policy = DrivePolicy { is_allowed: true, has_peers: true, lost_after: Some(LOST_AFTER) };
         for (id, &path) in (1..).zip(paths) {
             node.bays(|bays| (bays.listed.insert(path.into()), bays.mount(path, Platter::blank(id, drive_bytes))));
         }
@@ -255,7 +255,8 @@ fn full_drives_refuse_puts_and_deletes_make_room_again() {
 
 #[test]
 fn overwrites_of_drives_that_are_three_quarters_full_copy_little() {
-    for (refills, most_percent) in [(false, 270), (true, 150)] {
+    // They measure 181% and 131%. Drives this small still copy files beside their refills, for 37% of the bytes that are put.
+    for (refills, most_percent) in [(false, 190), (true, 135)] {
         let mut node = Node::aged(refills);
         let before = node.bays(|bays| bays.written_bytes);
         let put_bytes = node.overwrite(AGED_KEYS);
@@ -326,6 +327,29 @@ fn what_is_removed_of_an_old_copy_of_a_drive_is_still_found_on_the_current_one()
     node.bays(|bays| bays.mount("/b", current));
     node.wait(1);
     assert!(node.rig.read(blobs).iter().all(Option::is_some));
+}
+
+#[test]
+fn no_file_is_removed_for_reads_that_fail() {
+    let (mut node, _) = Node::with_old_copy_of_its_only_drive();
+    let intact = Vec::from_iter(node.blobs().into_iter().filter(|blob| !blob.needs_repair()).map(|blob| blob.key));
+    node.bays(|bays| bays.fails_reads = true);
+    assert!((node.aged_keys..).take(1000).any(|number| !node.try_put(number, VALUE_BYTES)));
+    node.wait(30);
+    node.bays(|bays| bays.fails_reads = false);
+    let blobs = Vec::from_iter(intact.iter().flat_map(|key| node.rig.record(key).locate_all(key)));
+    assert!(blobs.into_iter().all(|blob| node.rig.read([blob])[0].is_some()));
+}
+
+#[test]
+fn a_node_with_no_peers_removes_no_file_that_has_damaged_values() {
+    let (mut node, _) = Node::with_old_copy_of_its_only_drive();
+    node.rig.policy.has_peers = false;
+    node.wait(1);
+    let gone_bytes = node.rig.store.unreachable_bytes();
+    assert!((node.aged_keys..).take(1000).any(|number| !node.try_put(number, VALUE_BYTES)));
+    node.wait(30);
+    assert_eq!(node.rig.store.unreachable_bytes(), gone_bytes);
 }
 
 #[test]
