@@ -62,6 +62,11 @@ impl Import {
         self.item(key, record.item.clone(), Place(Site::Extents(extents)), false);
     }
 
+    /// Those that its items lie in, with the sizes that their rows will have.
+    pub fn segments(&self) -> impl Iterator<Item = (SegmentId, u64)> {
+        self.segments.iter().map(|(&id, &(size_bytes, _))| (id, size_bytes.into()))
+    }
+
     /// `row` is encoded already.
     pub fn put_row(&mut self, table: NodeTable, key: &[u8], row: Bytes) {
         self.index.insert_bytes(table.into(), key, row);

@@ -15,6 +15,8 @@ use std::{
 pub const DISK_BYTES_PER_S: u64 = 100_000_000;
 /// About what a full node has.
 const RANGES: u64 = 400;
+const RANGES_WITH_DRIVES: u64 = 1500;
+const FLASH_PERCENT: u64 = 3;
 const TELL_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Cluster {
@@ -24,13 +26,17 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(folder: &Path, nodes: u16, keys: u64) -> Result<Self> {
+    pub fn new(folder: &Path, nodes: u16, drives: u8, keys: u64) -> Result<Self> {
         phantom::enable(DISK_BYTES_PER_S);
         let mut configs = Vec::new();
         for number in 1..=nodes {
             let mut config = Config::new(&format!("n{number}"), "full-size", folder.join(format!("n{number}")));
             config.peer.listen = ([127, 0, 0, 1], 9400 + number).into();
             config.set("compression.enabled=false")?;
+            config.drives = (1..=drives).map(|drive| folder.join(format!("n{number}-drive{drive}"))).collect();
+            if drives > 0 {
+                config.set("storage.cache=1GiB")?;
+            }
             configs.push(config);
         }
         let founders = Vec::from_iter(configs.iter().map(Config::peer_address));
@@ -43,8 +49,13 @@ impl Cluster {
     /// From their next start, so many keys make the disks 75% full, and fill all the ranges.
     pub fn size_for(&mut self, keys: u64) -> Result<()> {
         for config in &mut self.configs {
-            config.set(&format!("storage.capacity={}", keys * MEAN_BYTES / 3 * 4))?;
-            config.set(&format!("range.max_size={}", keys * MEAN_BYTES / RANGES))?;
+            let (bytes, drives) = (keys * MEAN_BYTES / 3 * 4, config.drives.len() as u64);
+            let (flash_percent, ranges) = if drives > 0 { (FLASH_PERCENT, RANGES_WITH_DRIVES) } else { (100, RANGES) };
+            config.set(&format!("storage.capacity={}", bytes / 100 * flash_percent))?;
+            config.set(&format!("range.max_size={}", keys * MEAN_BYTES / ranges))?;
+            if let Some(each_bytes) = bytes.checked_div(drives) {
+                config.set(&format!("storage.drive_capacity={each_bytes}"))?;
+            }
         }
         Ok(())
     }

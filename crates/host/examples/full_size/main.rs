@@ -7,7 +7,9 @@
 //!
 //! It makes the nodes in `DIR` unless they are there, and then runs the trials: by default all but `salvage-all` and `mass-delete`.
 //! Those need three nodes. Two others need only one: `rate:10000:5000:40:60` makes 10,000 puts of 40 KB and 5,000 gets a second for
-//! a minute, and `merge` begins a merge of the whole index, which goes on during the next trials.
+//! a minute, and `merge` begins a merge of the whole index, which goes on during the next trials. `scans:20` has 64 clients scan values for 20 s.
+//!
+//! With `NODES` as `1+12`, the node has twelve drives, and the caches, files and ranges of one that holds 200 TB.
 
 mod cluster;
 mod load;
@@ -30,7 +32,8 @@ async fn main() -> Result<()> {
     let mut word = || words.next().context("give a folder, a number of nodes and a number of keys");
     let (folder, nodes, keys) = (word()?, word()?, word()?);
     let (is_new, trials) = (!Path::new(&folder).exists(), Vec::from_iter(words));
-    let mut cluster = Cluster::new(Path::new(&folder), nodes.parse()?, keys.parse()?)?;
+    let (nodes, drives) = nodes.split_once('+').unwrap_or((&nodes, "0"));
+    let mut cluster = Cluster::new(Path::new(&folder), nodes.parse()?, drives.parse()?, keys.parse()?)?;
     if is_new {
         tiles::make(&mut cluster).await?;
     }
@@ -47,6 +50,7 @@ async fn main() -> Result<()> {
             "merge" => oncekv_host::disk::phantom::ask_for_merge(),
             "mass-delete" => trials::mass_delete(&cluster).await?,
             _ if trial.starts_with("rate:") => rate::run(&cluster, &trial).await?,
+            _ if trial.starts_with("scans:") => rate::scan(&cluster, trial["scans:".len()..].parse()?).await?,
             _ => bail!("there is no trial {trial:?}"),
         }
     }

@@ -6,9 +6,10 @@ use crate::{
     load::{self, Keys},
 };
 use anyhow::{Result, bail};
+use futures_util::future::OptionFuture;
 use oncekv_host::disk::phantom;
 use oncekv_service::{Request, Response, Service};
-use oncekv_types::{Condition, Write};
+use oncekv_types::{Condition, Key, PageSize, Scan, Space, Span, Write};
 use procfs::process::Process;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -51,6 +52,28 @@ pub async fn run(cluster: &Cluster, trial: &str) -> Result<()> {
             / (after.saved_bytes_total - before.saved_bytes_total) as f64,
         process.status()?.vmhwm.unwrap_or(0) >> 10,
     );
+    Ok(())
+}
+
+/// Each client reads some dozens of values from some key on, again and again. That has drives read ahead.
+pub async fn scan(cluster: &Cluster, seconds: u64) -> Result<()> {
+    let (until, keys) = (Instant::now() + Duration::from_secs(seconds), cluster.keys);
+    let client = |node: Arc<dyn Service>| async move {
+        let (page, mut values) = (PageSize { entries: 100, values: true, room_bytes: u32::MAX }, 0);
+        while Instant::now() < until {
+            let start = keys.any();
+            let end = Key::new(Space::User, &format!("{}~", &start.name()[.."accounts/".len() + 12]));
+            let mut next = Some(Request::Scan { scan: Scan::of(Span { start, end }), page });
+            while let Some(Ok(Response::Page(found))) = OptionFuture::from(next.take().map(|it| node.call(it))).await {
+                values += found.entries.len();
+                next = found.cursor.map(|cursor| Request::NextPage { cursor, page });
+            }
+        }
+        values
+    };
+    let clients = JoinSet::from_iter(std::iter::repeat_n(cluster.service(0), 64).map(client));
+    let per_s = clients.join_all().await.into_iter().sum::<usize>() as u64 / seconds;
+    println!("scans: {per_s} values a second; peak {} MiB", Process::myself()?.status()?.vmhwm.unwrap_or(0) >> 10);
     Ok(())
 }
 

@@ -9,7 +9,10 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use oncekv_host::disk::{DiskId, RealDisk, phantom};
+use oncekv_host::{
+    Config,
+    disk::{DiskId, RealDisk, init_drive, phantom},
+};
 use oncekv_node::SavedReplica;
 use oncekv_service::Health;
 use oncekv_storage::{
@@ -21,7 +24,8 @@ use oncekv_storage::{
 use oncekv_types::{Epoch, RangeId, format};
 use parking_lot::Mutex;
 use std::{
-    path::Path,
+    fs::{self, File},
+    path::PathBuf,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -37,6 +41,9 @@ pub async fn make(cluster: &mut Cluster) -> Result<()> {
     phantom::enable(u64::MAX);
     cluster.size_for(keys.in_tile)?;
     cluster.configs.iter().try_for_each(oncekv_host::init)?;
+    for config in &cluster.configs {
+        config.drives.iter().try_for_each(|drive| init_drive(config, drive, false).map(drop))?;
+    }
     cluster.start_all().await?;
     load::run(cluster.service(0), keys.in_tile, None, move |turn| (keys.key(turn), load::document())).await;
     let first = Keys { tiles: 1, ..keys };
@@ -48,14 +55,15 @@ pub async fn make(cluster: &mut Cluster) -> Result<()> {
     println!("aged {} keys in {:.0?}", keys.in_tile, began.elapsed());
 
     std::thread::scope(|scope| {
-        let threads = Vec::from_iter(cluster.configs.iter().map(|config| scope.spawn(|| copy(&config.dir, keys))));
+        let threads = Vec::from_iter(cluster.configs.iter().map(|config| scope.spawn(|| copy(config, keys))));
         threads.into_iter().try_for_each(|thread| thread.join().expect("no copy panics"))
     })?;
     cluster.size_for(keys.count())?;
     cluster.start_all().await?;
     let status = cluster.until(|status| status.health == Health::Healthy && status.keys == keys.count()).await?;
     let (disk, live_gb) = (&status.nodes[0].metrics.disk, status.live_bytes / 1_000_000_000);
-    let (files, index_mb, took) = (disk.files, disk.index_bytes / 1_000_000, began.elapsed());
+    let files = disk.files as usize + cold_files(&cluster.configs[0])?.len();
+    let (index_mb, took) = (disk.index_bytes / 1_000_000, began.elapsed());
     println!(
         "made {} keys and {live_gb} GB in {files} files, with an index of {index_mb} MB, in {took:.0?}",
         status.keys
@@ -65,13 +73,27 @@ pub async fn make(cluster: &mut Cluster) -> Result<()> {
     Ok(())
 }
 
+/// Each with its drive's folder.
+fn cold_files(config: &Config) -> Result<Vec<(SegmentId, &PathBuf)>> {
+    let mut files = Vec::new();
+    for drive in &config.drives {
+        for entry in fs::read_dir(drive)? {
+            let file = entry?.file_name().to_str().and_then(FileId::from_name);
+            files.extend(file.and_then(FileId::segment).map(|id| (id, drive)));
+        }
+    }
+    Ok(files)
+}
+
 /// Adds all tiles but the first to a stopped node.
-fn copy(folder: &Path, keys: Keys) -> Result<()> {
+fn copy(config: &Config, keys: Keys) -> Result<()> {
     // Under another id, so that the node's witness stays as it is.
-    let disk = RealDisk::open(folder, DiskId(0), 128 << 20)?;
+    let disk = RealDisk::open(&config.dir, DiskId(0), 128 << 20)?;
     let (view, files) = (view_of(&*disk), disk.files()?);
     let segments = Vec::from_iter(files.iter().filter_map(|info| Some((info.file.segment()?, info.len_bytes))));
-    let stride = segments.iter().map(|(id, _)| id.number).max().context("it has no values")?;
+    let cold = cold_files(config)?;
+    let numbers = segments.iter().map(|(id, _)| id.number).chain(cold.iter().map(|(id, _)| id.count() + 1));
+    let stride = numbers.max().context("it has no values")?;
     let records = (0..keys.in_tile).map(|number| view.item(&keys.key(number))?.context("a node is behind"));
     let records = records.collect::<Result<Vec<_>>>()?;
 
@@ -95,7 +117,11 @@ fn copy(folder: &Path, keys: Keys) -> Result<()> {
                 commit(import.take_changes())?;
             }
         }
-        commit(import.finish_items())
+        for (id, len_bytes) in import.segments().filter(|(id, _)| id.is_cold()) {
+            let (_, drive) = cold.iter().find(|(other, _)| other.drive() == id.drive()).context("no such drive")?;
+            File::create(drive.join(FileId::Segment(id).to_string()))?.set_len(len_bytes)?;
+        }
+        anyhow::Ok(commit(import.finish_items())?)
     };
     std::thread::scope(|scope| {
         let threads = [(); THREADS].map(|()| scope.spawn(add_tiles));

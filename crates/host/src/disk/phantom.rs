@@ -1,7 +1,7 @@
 //! For the full-size benchmark only: files of values that are sparse, and store nothing.
 //!
 //! A value's writes are timed and dropped, and its reads give zeros, so only a value of zeros passes its checksum. The
-//! journal and the index are real. No release has this feature, and it does nothing until [`enable`] is called.
+//! journal and the index are real. Files on drives are sparse too, and take no time. No release has this feature, and it does nothing until [`enable`] is called.
 
 use super::files::Files;
 use crate::errors::io_error;

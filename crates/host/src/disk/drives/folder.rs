@@ -112,6 +112,10 @@ impl DriveFolder {
 
     /// The capacity leaves out what the file system keeps back.
     pub fn space(&self) -> io::Result<Space> {
+        #[cfg(feature = "phantom")]
+        if crate::disk::phantom::is_enabled() {
+            return Ok(Space { capacity_bytes: 1 << 50, free_bytes: 1 << 50 });
+        }
         let space = rustix::fs::fstatvfs(&*self.handle)?;
         let blocks = space.f_blocks.saturating_sub(space.f_bfree.saturating_sub(space.f_bavail));
         Ok(Space { capacity_bytes: blocks * space.f_frsize, free_bytes: space.f_bavail * space.f_frsize })

@@ -271,6 +271,10 @@ impl Device {
         if self.queue.operate(|| handle.metadata())?.len() != offset_bytes {
             return Err(io::Error::other("it is not as long as it was left"));
         }
+        #[cfg(feature = "phantom")]
+        if crate::disk::phantom::is_enabled() {
+            return handle.set_len(offset_bytes + len_bytes);
+        }
         // Asked for a piece at a time, ext4 fills its small holes, and an aged drive then seeks every MiB or two.
         let reserve = || Ok(fallocate(&handle, FallocateFlags::KEEP_SIZE, offset_bytes, len_bytes)?);
         self.queue.operate(|| patiently(reserve))?;
@@ -293,6 +297,10 @@ impl Device {
     }
 
     fn write(&self, handle: &File, run: &Run) -> io::Result<()> {
+        #[cfg(feature = "phantom")]
+        if crate::disk::phantom::is_enabled() {
+            return Ok(());
+        }
         let (Region { offset_bytes, len_bytes, .. }, drive) = (run.region, self.label.lock().id);
         self.bad_blocks.lock().forget(drive, run.region);
         let mut buffer = ValueBuffer::zeroed(PIECE_BYTES);
