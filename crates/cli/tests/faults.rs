@@ -29,19 +29,31 @@ scenarios! {
     ranges_serve_while_placement_has_no_majority: NoPlacement,
 }
 
-scenarios! {
-    drives: true,
-    every_fault_of_a_drive_keeps_the_record_right: DriveFaults,
-    crashes_under_load_and_cleanup_lose_and_revive_nothing: Crashes,
-    kept_versions_outlast_faults: VersionsBriefly,
-    any_two_of_three_serve_after_all_are_killed: AnyTwo,
-    an_empty_disk_makes_no_majority: EmptyDisk,
-    an_old_disk_makes_no_majority: OldDisk,
-    a_replaced_disk_makes_no_majority: ReplacedDisk,
-    disks_that_were_given_up_serve_nothing_stale: GivenUp,
-    a_dead_node_is_replaced_and_returns_harmless: LostNode,
-    a_rolling_restart_fails_no_request: RollingRestart,
-    backups_under_faults_hold_what_the_store_held: BackupsBriefly,
-    faults_with_tls_and_credentials_keep_the_record_right: Secure,
-    large_values_stay_whole_and_their_unused_pieces_go: LargeValuesBriefly,
+macro_rules! scenarios_for_both {
+    (drives: $drives:literal) => {
+        scenarios! {
+            drives: $drives,
+            crashes_under_load_and_cleanup_lose_and_revive_nothing: Crashes,
+            kept_versions_outlast_faults: VersionsBriefly,
+            any_two_of_three_serve_after_all_are_killed: AnyTwo,
+            an_empty_disk_makes_no_majority: EmptyDisk,
+            an_old_disk_makes_no_majority: OldDisk,
+            a_replaced_disk_makes_no_majority: ReplacedDisk,
+            disks_that_were_given_up_serve_nothing_stale: GivenUp,
+            a_dead_node_is_replaced_and_returns_harmless: LostNode,
+            a_rolling_restart_fails_no_request: RollingRestart,
+            backups_under_faults_hold_what_the_store_held: BackupsBriefly,
+            faults_with_tls_and_credentials_keep_the_record_right: Secure,
+            large_values_stay_whole_and_their_unused_pieces_go: LargeValuesBriefly,
+        }
+    };
+}
+
+scenarios_for_both!(drives: false);
+
+mod with_drives {
+    use super::*;
+
+    scenarios_for_both!(drives: true);
+    scenarios!(drives: true, every_fault_of_a_drive_keeps_the_record_right: DriveFaults,);
 }

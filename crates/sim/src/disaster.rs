@@ -9,7 +9,9 @@ use crate::{Cluster, Cut, Load, Media, Trouble, checks::RECOVERY, faults::MAX_NO
 use futures_util::FutureExt;
 use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
 use oncekv_service::Request;
-use oncekv_types::{Change, Descriptor, NodeId, Span, Write, recovered_rules_key, unconfirmed_rules_key};
+use oncekv_types::{
+    Change, Descriptor, Error, Key, NodeId, Space, Span, Write, recovered_rules_key, unconfirmed_rules_key,
+};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How often the operator forces ranges again with crashes in every step, before one try in which those ranges have none.
@@ -74,10 +76,8 @@ impl Cluster {
         for _ in 1..self.dice.within(2..self.machines.len()) {
             dead.extend(self.dice.pick_any(self.nodes().filter(|node| !dead.contains(node))));
         }
-        while let Some(stand_in) = self.stand_in_that_outlasts_all_values(&dead) {
-            self.coverage.hit("run: a stand-in is lost too");
-            dead.push(stand_in);
-        }
+        let without_values = self.spans_that_outlast_their_values(&dead);
+        self.coverage.add("run: stand-ins outlast all values", without_values.len() as u64);
         let lose = self.dice.pick(&[Self::destroy, Self::give_up]);
         dead.iter().for_each(|&node| lose(self, node));
         self.end_faults();
@@ -111,7 +111,10 @@ impl Cluster {
                 self.take_over(node);
             }
         }
-        self.recover_until(&mut recovery, |cluster| cluster.healthy_status().map(drop));
+        self.recover_until(&mut recovery, |cluster| {
+            without_values.iter().try_for_each(|span| cluster.delete_unreadable(span))?;
+            cluster.healthy_status().map(drop)
+        });
         let Recovery { losses, named, rebooted, .. } = recovery;
         // A survivor that reboots beside a dead voter can stop ranges that were still serving at the preview.
         let late: Vec<_> = losses[first..].iter().map(|loss| &loss.span).collect();
@@ -139,15 +142,25 @@ impl Cluster {
         self.end_faults();
     }
 
-    /// One of a range that would go on without any of its full voters. `recover` leaves that alone, and only users can
-    /// replace the values that it has lost.
-    fn stand_in_that_outlasts_all_values(&self, dead: &[usize]) -> Option<usize> {
+    /// Of the ranges that go on without any of their full voters. `recover` leaves those alone.
+    fn spans_that_outlast_their_values(&self, dead: &[usize]) -> Vec<Span> {
         let is_dead = |node| dead.contains(&self.number(node));
         let tables = Vec::from_iter(self.machines.iter().flat_map(|it| &it.process).map(|it| it.node.routes()));
         let ranges = tables.iter().flat_map(|table| table.iter()).map(|route| &route.range);
         let goes_on = ranges.filter(|range| range.full_voters().all(is_dead) && !range.has_quorum(is_dead));
-        let stand_in = goes_on.flat_map(Descriptor::voters).find(|&node| !is_dead(node));
-        stand_in.map(|node| self.number(node)).filter(|_| dead.len() + 1 < self.machines.len())
+        goes_on.map(|range| range.span.clone()).collect()
+    }
+
+    /// Only users can replace the values that such a range has lost.
+    fn delete_unreadable(&mut self, span: &Span) -> Result<(), String> {
+        for key in self.written_keys().into_iter().filter(|key| span.contains(&Key::new(Space::User, key))) {
+            let node = self.any_node();
+            if self.get(node, &key) == Err(Error::Unreadable) {
+                self.coverage.hit("operator: an unreadable key deleted");
+                self.delete(node, &key).map_err(|error| format!("a delete of {key} got {error:?}"))?;
+            }
+        }
+        Ok(())
     }
 
     /// A survivor's drive is away for a while, during the preview or the recovery itself.

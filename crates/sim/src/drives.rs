@@ -9,7 +9,7 @@ use crate::{
 use oncekv_node::{Effect, Event};
 use oncekv_storage::disk::{Absence, DiskError, Done, DriveJob, JobId, MountId, Purpose};
 use oncekv_types::{DriveMetrics, DriveProblem, DriveState};
-use oncekv_wire::{Body, FollowerState, Message};
+use oncekv_wire::{Body, FollowerState, GroupMessage, Message};
 use std::{ops::Range, time::Duration};
 
 const KIB: u64 = 1 << 10;
@@ -203,7 +203,11 @@ impl Cluster {
         let (is_foreign, is_duplicate) = (has(DriveProblem::Foreign), has(DriveProblem::Duplicate));
         let machine = &self.machines[node];
         // Otherwise the node has yet to see what is there now.
-        let is_current = machine.bays()[bay].mount.is_ok() && machine.media().drives[bay].is_taken();
+        let is_current = machine.bays()[bay].mount.is_ok() && {
+            let drives = &machine.media().drives;
+            let copies = drives.iter().filter(|it| it.label.id == drives[bay].label.id).count();
+            drives[bay].is_taken() || (is_duplicate && copies > 1)
+        };
         if (is_foreign || is_duplicate) && is_current && self.dice.chance(30) {
             let media = machine.media();
             let is_provoked = if is_foreign { !media.knows_its_files() } else { media.has_lost_a_drive };
@@ -342,15 +346,30 @@ impl Cluster {
         }
     }
 
-    /// A replica must not say that it lacks nothing, while a drive with values is away.
-    pub(crate) fn check_claim(&self, node: usize, effect: &Effect) {
-        let Effect::Send { message: Message::Group(message), .. } = effect else { return };
-        if self.bays().is_empty() || !matches!(message.body, Body::HeartbeatReply { state: FollowerState::Sound, .. }) {
-            return;
+    /// One that has been away with values for long enough to be noticed.
+    fn missed_drive(&self, node: usize) -> Option<usize> {
+        let mut absent = self.bays().filter(|&bay| self.machines[node].bays()[bay].absent_ticks >= TICKS_TO_NOTICE);
+        absent.find(|&bay| self.drives(node).iter().any(|drive| drive.path == path_of(bay) && drive.live_bytes > 0))
+    }
+
+    /// Call it as the node is given a message. The reply to a heartbeat is made then, though it may wait for a sync.
+    pub(crate) fn note_heartbeat(&mut self, life: Life, message: &Message) {
+        if let Message::Group(GroupMessage { range, body: Body::Heartbeat { .. }, .. }) = message
+            && !self.bays().is_empty()
+            && self.missed_drive(life.node).is_none()
+        {
+            *self.process(life).expect("it is given one").sound_replies.entry(*range).or_default() += 1;
         }
-        for bay in self.bays().filter(|&bay| self.machines[node].bays()[bay].absent_ticks >= TICKS_TO_NOTICE) {
-            let lacks = self.drives(node).iter().any(|drive| drive.path == path_of(bay) && drive.live_bytes > 0);
-            assert!(!lacks, "false claim: n{node} says that it is whole, while its drive {bay} is away with values");
+    }
+
+    /// A replica must not say that it lacks nothing, while a drive with values is away. With `is_fresh`, no sync has released it.
+    pub(crate) fn check_claim(&mut self, life: Life, effect: &Effect, is_fresh: bool) {
+        let Effect::Send { message: Message::Group(message), .. } = effect else { return };
+        let (Body::HeartbeatReply { state, .. }, Some(process)) = (&message.body, self.process(life)) else { return };
+        let earlier = process.sound_replies.remove(&message.range).filter(|_| !is_fresh).unwrap_or(0);
+        process.sound_replies.extend((earlier > 1).then(|| (message.range, earlier - 1)));
+        if let Some(bay) = self.missed_drive(life.node).filter(|_| *state == FollowerState::Sound && earlier == 0) {
+            panic!("false claim: n{} says that it is whole, while its drive {bay} is away with values", life.node);
         }
     }
 

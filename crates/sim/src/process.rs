@@ -42,6 +42,8 @@ pub(crate) struct Process {
     /// Those that the disk has not performed yet.
     pub jobs: BTreeMap<JobId, Job>,
     pub drive_jobs: BTreeMap<JobId, (MountId, DriveJob)>,
+    /// For each range, the heartbeats that came while no drive was missed, and whose replies have yet to leave.
+    pub sound_replies: BTreeMap<oncekv_types::RangeId, u32>,
     /// The machine that it takes each node to be on.
     addresses: BTreeMap<NodeId, usize>,
     /// The processes that it has let in.
@@ -67,6 +69,7 @@ impl Process {
             alarm: Moment::default(),
             jobs: BTreeMap::new(),
             drive_jobs: BTreeMap::new(),
+            sound_replies: BTreeMap::new(),
             addresses: BTreeMap::new(),
             callers: BTreeMap::new(),
         }
@@ -153,7 +156,7 @@ impl Cluster {
             |it: &&Effect| matches!(it, Effect::Send { message: Message::Group(it), .. } if it.body == Body::Gone);
         let gone = effects.iter().flatten().filter(is_gone).count() as u64;
         self.check_turn(life.node, (rows_visited() - rows_before).saturating_sub(messages + gone));
-        effects.iter().flatten().filter(|_| are_fresh).for_each(|effect| self.check_claim(life.node, effect));
+        effects.iter().flatten().for_each(|effect| self.check_claim(life, effect, are_fresh));
         drop(span);
         match effects {
             Ok(effects) => effects.into_iter().for_each(|effect| self.carry_out(life, effect)),
@@ -210,6 +213,7 @@ impl Cluster {
             self.dictate(life.node, &mut message);
             self.meddle(life.node, &mut message);
             tracing::trace!("from n{sender}: {message:?}");
+            self.note_heartbeat(life, &message);
             let node = &mut self.process(life).expect("it was just woken").node;
             node.handle(now, Event::Message { from, message })?;
         }

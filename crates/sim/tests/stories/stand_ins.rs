@@ -399,3 +399,36 @@ fn a_rebooted_voter_does_not_wait_for_a_suspended_one_on_an_answer_from_before_t
         assert!(time_to_write(cluster, a, "k") < secs(5));
     });
 }
+
+#[test]
+fn a_range_whose_stand_ins_outlast_all_its_values_is_healthy_once_those_are_put_or_deleted() {
+    for deletes in [false, true] {
+        tell(repairing_after(200), |cluster| {
+            let [a, last, dead, stand_in] = lose_a_member(cluster);
+            let count = versions(cluster, a).len();
+            block_fetches(cluster);
+            [dead, a].into_iter().for_each(|node| cluster.destroy(node));
+            cluster.sleep(secs(70));
+            assert_eq!(range(cluster).stand_ins().count(), 2);
+            cluster.destroy(last);
+            allow_fetches(cluster);
+            cluster.sleep(secs(70));
+            time_to_write(cluster, stand_in, "k");
+            [a, last, dead].into_iter().for_each(|node| cluster.take_over(node));
+            cluster.sleep(secs(70));
+            assert_eq!(cluster.get(stand_in, &Load::key(0)), Err(Error::Unreadable));
+            for name in (0..count).map(Load::key) {
+                cluster.eventually("no progress", |cluster| {
+                    let answer = if deletes {
+                        cluster.delete(stand_in, &name)
+                    } else {
+                        cluster.put(stand_in, &name, VALUE_BYTES)
+                    };
+                    answer.map_err(|error| format!("{error:?}"))
+                });
+            }
+            cluster.sleep(secs(300));
+            cluster.wait_until_healthy();
+        });
+    }
+}

@@ -92,6 +92,11 @@ fn a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold() {
         }
         cluster.script.censor = None;
         cluster.eventually("not caught up", oncekv_sim::Cluster::verify);
+        // It has been sent no more than an empty disk of its size could take.
+        cluster.swap_disk(0, None);
+        cluster.start(0);
+        cluster.sleep(secs(3));
+        cluster.eventually("not refilled", oncekv_sim::Cluster::verify);
         // It may be just full, which is not healthy.
         (0..5).for_each(|number| _ = cluster.delete(1, &format!("front-b/{number}")).unwrap());
     });
