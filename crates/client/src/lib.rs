@@ -29,6 +29,11 @@
 //! and other text goes compressed. If the key has changed meanwhile, the value follows, and the put still applies once.
 //! See [`Builder::cache_bytes`] and [`Builder::whole_values`].
 //!
+//! # Connections
+//!
+//! All of a client's requests to a node share up to four connections, and no small request waits behind a large one. Behind a
+//! proxy that speaks HTTP, each open request has a connection of its own.
+//!
 //! # Retries
 //!
 //! A request that certainly had no effect is tried again, on other nodes too, until [`Builder::timeout`]. So is a put,
