@@ -60,6 +60,9 @@ struct Options {
     clients: usize,
     #[arg(long)]
     zone: Option<String>,
+    /// No connection is shared.
+    #[arg(long, default_value_t = false, action = ArgAction::Set, value_parser = BoolishValueParser::new())]
+    plain: bool,
     /// How many of the first puts are under way at once.
     #[arg(long, default_value_t = 16)]
     workers: usize,
@@ -87,6 +90,7 @@ impl Load {
             let mut urls = options.endpoints.iter().cycle().skip(at).take(options.endpoints.len());
             let first = Client::builder(urls.next().expect("one is required")).timeout(Duration::from_secs(10));
             let builder = urls.fold(first, |builder, url| builder.endpoint(url));
+            let builder = if options.plain { builder.plain_http() } else { builder };
             options.zone.iter().fold(builder, |builder, zone| builder.zone(zone)).build()
         };
         let clients = (0..options.clients).map(client).collect::<Result<_, _>>()?;
