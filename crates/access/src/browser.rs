@@ -6,7 +6,7 @@
 
 use crate::AccessError;
 use http::{HeaderMap, header, uri::Authority};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 pub(crate) fn screen(headers: &HeaderMap, own_names: &[String]) -> Result<(), AccessError> {
     let host = headers.get(header::HOST).map(|host| host.as_bytes());
@@ -23,6 +23,10 @@ pub(crate) fn screen(headers: &HeaderMap, own_names: &[String]) -> Result<(), Ac
 }
 
 fn is_own(host: &[u8], own_names: &[String]) -> bool {
+    // The usual case, which this way takes no allocation.
+    if str::from_utf8(host).is_ok_and(|host| host.parse::<SocketAddr>().is_ok()) {
+        return true;
+    }
     let Ok(authority) = Authority::try_from(host) else { return false };
     let name = authority.host();
     name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()

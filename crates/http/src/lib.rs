@@ -273,13 +273,16 @@ impl Api {
         match route.handler {
             _ if let Some(version) = &version => Box::pin(self.route_version(&call, name, version)).await,
             Handler::Get => self.get(&call, kv::key(&call, name, Role::ReadOnly)?).await,
-            Handler::Put if call.head.headers.contains_key(coded::VALUE) => self.put_coded(&call, name, upload).await,
+            // This future is copied several times as it is made, so the writes' state is kept out of it.
+            Handler::Put if call.head.headers.contains_key(coded::VALUE) => {
+                Box::pin(self.put_coded(&call, name, upload)).await
+            }
             Handler::Put if call.head.headers.contains_key(oncekv_api::mirror::HEADER) => {
                 Box::pin(self.put_mirrored(&call, name, upload)).await
             }
-            Handler::Put => self.put(&call, name, upload).await,
-            Handler::Patch => self.patch(&call, name, upload).await,
-            Handler::Delete => self.delete(&call, name, upload).await,
+            Handler::Put => Box::pin(self.put(&call, name, upload)).await,
+            Handler::Patch => Box::pin(self.patch(&call, name, upload)).await,
+            Handler::Delete => Box::pin(self.delete(&call, name, upload)).await,
             _ => unreachable!("no other route names a key"),
         }
     }
