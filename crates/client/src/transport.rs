@@ -38,6 +38,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// An overloaded node refuses at once, so quick retries would only take its time.
 const BUSY_PAUSES: RangeInclusive<Duration> = Duration::from_millis(40)..=Duration::from_millis(500);
 
+const SLOW_ATTEMPT: Duration = Duration::from_secs(1);
 const CROWD_LOOKS_EVERY: Duration = Duration::from_millis(500);
 
 /// A larger write passes no window: its time says little of the node, and small ones would wait behind it.
@@ -247,14 +248,18 @@ impl Transport {
                     None => attempt(&choice.url).await,
                 }
             };
+            let sent_at = Instant::now();
             let answer = tokio::select! {
                 biased;
                 () = until_too_old(earlier) => return Err(Error::OutcomeUnknown(TOO_OLD.into())),
                 answer = hedged => answer,
             };
+            let is_overloaded = matches!(answer, Err(Setback::InDoubt(_) | Setback::NotApplied(_)))
+                && self.is_only_overloaded(&choice, call, sent_at);
             match (pass, &answer) {
                 (Some(pass), Ok(_)) => pass.answered(),
                 (Some(pass), Err(Setback::Busy(_))) => pass.refused(),
+                (Some(pass), Err(_)) if is_overloaded => pass.refused(),
                 (Some(pass), Err(_)) => pass.failed(),
                 (None, Err(Setback::Busy(_))) if !call.reads() => self.routes().heard_from(&choice.url).note_refusal(),
                 (None, _) => {}
@@ -274,7 +279,9 @@ impl Transport {
                 *doubt = earlier;
             }
             if !matches!(setback, Setback::Busy(_) | Setback::Final(_)) {
-                self.routes().shun(&choice.url);
+                if !is_overloaded {
+                    self.routes().shun(&choice.url);
+                }
                 self.refresh_route(call, Some(&choice.url));
             }
             pause = match setback {
@@ -310,6 +317,13 @@ impl Transport {
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
             pause *= 2;
         }
+    }
+
+    /// Whether a write has failed only because its leader is slow: that has kept it waiting, and still stores others. If writes went
+    /// round it, they would end up there all the same, at twice the cost.
+    fn is_only_overloaded(&self, choice: &Choice, call: &Call, sent_at: Instant) -> bool {
+        let leads = || call.key.as_deref().is_some_and(|key| self.routes().leader(key).as_ref() == Some(&choice.url));
+        sent_at.elapsed() >= SLOW_ATTEMPT && choice.window.as_ref().is_some_and(|window| window.is_moving()) && leads()
     }
 
     /// Makes a get's attempt at a follower. If that says nothing, it makes one at the leader too, and the first answer counts.
@@ -479,6 +493,7 @@ impl Transport {
         let (transport, began) = (self.clone(), Instant::now());
         tokio::spawn(async move {
             let answer = timeout(LOOKUP_TIME, transport.ask(&url, &lookup.path)).await;
+            let is_refused = matches!(answer, Ok(Err(Setback::Busy(_))));
             let hints = answer.map(|answer| serde_json::from_slice(answer.ok()?.body()).ok());
             let learnt = match hints {
                 Ok(Some(hints)) => Ok(transport.learn(hints).await),
@@ -487,6 +502,7 @@ impl Transport {
             match learnt {
                 Ok(true) => {}
                 // It is only busy, and writes that went round it would still end up there.
+                Ok(false) if is_refused => {}
                 Err(_) if transport.routes().health(&url).has_answered_since(began) => {}
                 Ok(false) | Err(_) => transport.routes().shun(&url),
             }

@@ -95,6 +95,11 @@ impl Window {
         self.state().left_line = Some(Instant::now());
     }
 
+    /// Whether a write has only just been stored.
+    pub fn is_moving(&self) -> bool {
+        self.state().answered.is_some_and(|at| at.elapsed() < LATE_BY)
+    }
+
     /// Whether a write that has waited since then should go without a pass.
     pub fn is_stuck(&self, since: Instant) -> bool {
         self.state().answered.map_or(since, |answered| answered.max(since)).elapsed() >= STUCK_AFTER

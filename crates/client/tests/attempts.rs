@@ -370,3 +370,48 @@ async fn a_passing_refusal_leaves_a_write_in_doubt_only_behind_a_proxy() {
         }
     }
 }
+
+/// Puts go on for 2 s. A leader's answers are by `refusal`, if that gives any. Gives how many have reached its follower.
+async fn puts_that_go_round<F>(refusal: impl Fn(&str) -> F + Clone + Send + Sync + 'static) -> usize
+where
+    F: Future<Output = Option<Reply>> + Send + 'static,
+{
+    let ((leader, leader_url), (follower, follower_url)) = (socket().await, socket().await);
+    let routes = json!({ "routes": [{ "start": "", "leader": leader_url, "replicas": [leader_url, follower_url] }] });
+    let (count, hints) = (Arc::new(AtomicUsize::new(0)), routes.to_string());
+    let counter = count.clone();
+    serve(follower, routes, move |_| {
+        counter.fetch_add(1, Relaxed);
+        std::future::ready(stored())
+    });
+    gate().listen(leader, None, move |request| {
+        let usual = if request.method() == "PUT" { stored() } else { Response::new(hints.clone().into()) };
+        let refusal = refusal(request.uri().path());
+        async { refusal.await.unwrap_or(usual) }
+    });
+    let client = Client::builder(&follower_url).build().unwrap();
+    client.load_routes("").await.unwrap();
+    let others = async {
+        for _ in 0..200 {
+            client.put("other", "").await.unwrap();
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let (slow, ()) = tokio::join!(client.put("slow", "").at_most_once().into_future(), others);
+    assert!(matches!(slow, Ok(_) | Err(Error::OutcomeUnknown(_))), "{slow:?}");
+    count.load(Relaxed)
+}
+
+#[tokio::test]
+async fn no_write_goes_round_a_leader_that_is_only_overloaded() {
+    let refuses_lookups = |path: &str| std::future::ready((path == "/v1/routes").then(|| failure(429, "overloaded")));
+    let is_late_once = |path: &str| {
+        let late = (path == "/v1/kv/slow").then(|| failure(504, "outcome_unknown"));
+        async {
+            let late = late?;
+            sleep(Duration::from_millis(1100)).await;
+            Some(late)
+        }
+    };
+    assert_eq!(tokio::join!(puts_that_go_round(refuses_lookups), puts_that_go_round(is_late_once)), (0, 0));
+}
