@@ -170,7 +170,9 @@ impl ValueRepair {
         };
         let Some(first_gap) = values.iter().position(Option::is_none) else { return Ok(values) };
         for node in self.lenders_in_turn(&wanted[first_gap]) {
-            if values.iter().any(Option::is_none) {
+            // News of a restart ends the calls to that node, even those that its new process is answering.
+            let (boot, mut asked) = (|| self.cx.env(|env| env.peers.vitals(node).map(|vitals| vitals.boot)), None);
+            while values.iter().any(Option::is_none) && boot().is_some_and(|boot| asked.replace(boot) != Some(boot)) {
                 survive(self.fetch(node, &wanted, &mut values).await)?;
             }
         }
