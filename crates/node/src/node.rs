@@ -197,6 +197,14 @@ impl Node {
         self.core.cx().with(|replicas, _| replicas.owner(key).is_some_and(|own| !own.is_complete()))
     }
 
+    /// Whether a key of its replica of the range has a blob on a drive that is away or lost. It reads every record.
+    pub fn has_unreachable_blob_in(&self, range: oncekv_types::RangeId) -> bool {
+        self.core.cx().with(|replicas, env| {
+            let mut items = replicas.get(range).into_iter().flat_map(|own| env.store.view().items(&own.range().span));
+            items.any(|row| row.is_ok_and(|(_, record)| env.store.has_unreachable_blob(&record)))
+        })
+    }
+
     /// Whether a range that it leads has an intent or a decision.
     pub fn has_open_batch(&self) -> bool {
         self.core

@@ -1,6 +1,6 @@
 //! What placement knows of one range.
 
-use crate::node::{Slot, Sum};
+use crate::node::{Node, Slot, Sum};
 use oncekv_service::{Order, RangeReport};
 use oncekv_types::{Moment, NodeId, REPLICAS, RangeId, Role, Route, StandIn, Tally};
 use std::time::Duration;
@@ -152,6 +152,12 @@ impl Range {
     /// Whether its leader has had time to hear from the member, and finds it behind.
     pub fn is_known_to_lag(&self, node: NodeId, now: Moment) -> bool {
         self.lagging.contains(&node) && now - self.elected >= SETTLING_TIME
+    }
+
+    /// Whether a drive may keep any of the range's values from the member. A leader never says that it lags itself.
+    pub fn may_lack_values_on(&self, node: &Node) -> bool {
+        let is_whole = self.route.leader != Some(node.id) && !self.lagging.contains(&node.id);
+        node.metrics.disk.has_unlisted_values() || (node.metrics.disk.has_unreachable_values() && !is_whole)
     }
 
     fn next_change(&self, now: Moment) -> Option<PlannedChange> {

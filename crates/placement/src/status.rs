@@ -151,8 +151,7 @@ impl<'a> Census<'a> {
         // A leader can't know that a silent follower has lost its disk, but the follower's own count shows it.
         let vouched_for = !range.lagging.contains(&id) && (node.recovered || !node.lacks_replicas());
         let present = status.up && (node.recovered || (vouched_for && range.claimant.is_some()));
-        // A leader never says that it lags itself.
-        let is_able = !node.metrics.disk.stalled && !node.metrics.disk.has_unreachable_values();
+        let is_able = !node.metrics.disk.stalled && !range.may_lack_values_on(node);
         let confirmed = present && vouched_for && is_able;
         let was_sound = range.unconfirmed_since(self.now).is_some_and(|since| node.was_steady(since));
         let excused = present && was_sound && is_able;

@@ -8,7 +8,7 @@ use crate::{
 };
 use oncekv_node::{Effect, Event};
 use oncekv_storage::disk::{Absence, DiskError, Done, DriveJob, JobId, MountId, Purpose};
-use oncekv_types::{DriveMetrics, DriveProblem, DriveState};
+use oncekv_types::{DriveMetrics, DriveProblem, DriveState, RangeId};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Message};
 use std::{ops::Range, time::Duration};
 
@@ -346,17 +346,19 @@ impl Cluster {
         }
     }
 
-    /// One that has been away with values for long enough to be noticed.
-    fn missed_drive(&self, node: usize) -> Option<usize> {
+    /// One that has been away with values for long enough to be noticed. One that is lost counts only if it has any of this range's.
+    fn missed_drive(&self, node: usize, range: RangeId) -> Option<usize> {
+        let has_any = || self.machines[node].process.as_ref().is_none_or(|it| it.node.has_unreachable_blob_in(range));
+        let bears = |drive: &DriveMetrics| drive.live_bytes > 0 && (drive.state != DriveState::Lost || has_any());
         let mut absent = self.bays().filter(|&bay| self.machines[node].bays()[bay].absent_ticks >= TICKS_TO_NOTICE);
-        absent.find(|&bay| self.drives(node).iter().any(|drive| drive.path == path_of(bay) && drive.live_bytes > 0))
+        absent.find(|&bay| self.drives(node).iter().any(|drive| drive.path == path_of(bay) && bears(drive)))
     }
 
     /// Call it as the node is given a message. The reply to a heartbeat is made then, though it may wait for a sync.
     pub(crate) fn note_heartbeat(&mut self, life: Life, message: &Message) {
         if let Message::Group(GroupMessage { range, body: Body::Heartbeat { .. }, .. }) = message
             && !self.bays().is_empty()
-            && self.missed_drive(life.node).is_none()
+            && self.missed_drive(life.node, *range).is_none()
         {
             *self.process(life).expect("it is given one").sound_replies.entry(*range).or_default() += 1;
         }
@@ -368,7 +370,9 @@ impl Cluster {
         let (Body::HeartbeatReply { state, .. }, Some(process)) = (&message.body, self.process(life)) else { return };
         let earlier = process.sound_replies.remove(&message.range).filter(|_| !is_fresh).unwrap_or(0);
         process.sound_replies.extend((earlier > 1).then(|| (message.range, earlier - 1)));
-        if let Some(bay) = self.missed_drive(life.node).filter(|_| *state == FollowerState::Sound && earlier == 0) {
+        if let Some(bay) =
+            self.missed_drive(life.node, message.range).filter(|_| *state == FollowerState::Sound && earlier == 0)
+        {
             panic!("false claim: n{} says that it is whole, while its drive {bay} is away with values", life.node);
         }
     }

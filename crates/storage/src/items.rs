@@ -6,7 +6,7 @@
 use crate::{
     Result,
     checkpoint::Checkpoints,
-    disk::DiskError,
+    disk::{DiskError, DriveNumber},
     format::Table,
     garbage::Garbage,
     index::Index,
@@ -16,7 +16,7 @@ use crate::{
     space::Space,
 };
 use oncekv_types::{AsOf, Blob, Fingerprint, Item, Key, Version};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// Further blobs that have one owner left stay flagged as shared.
 const MOST_LONE: usize = 1 << 14;
@@ -65,6 +65,8 @@ pub struct Health {
     /// Whether a key has been repaired since `repairs_checkpoint` was asked for.
     has_new_repairs: bool,
     repairs_checkpoint: u64,
+    /// The drives with a blob that has come to a key without being listed for repair, since the search for lost blobs last took these.
+    pub passed_on: BTreeSet<DriveNumber>,
     /// From a look for a blob's owners, whose caller can't fail.
     fault: Option<DiskError>,
 }
@@ -392,6 +394,11 @@ impl Items<'_> {
             self.health.has_new_repairs |= !missing;
             self.health.missing_keys =
                 if missing { self.health.missing_keys + 1 } else { self.health.missing_keys - 1 };
+        }
+        for slot in record.iter().flat_map(Record::slots).filter(|slot| !slot.damaged) {
+            let drive = slot.place.extents().first().and_then(|extent| extent.segment.drive());
+            let is_new = |_: &_| old.into_iter().flat_map(Record::slots).all(|had| had.damaged || !had.is_at(slot));
+            self.health.passed_on.extend(drive.filter(is_new));
         }
         self.index.set_item(key, record);
     }

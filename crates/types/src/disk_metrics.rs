@@ -69,12 +69,17 @@ pub struct DiskMetrics {
 }
 
 impl DiskMetrics {
-    /// Whether it has values on a drive that can't give them. Its node is then no whole copy of any range.
+    /// Whether it has values on a drive that can't give them.
     pub fn has_unreachable_values(&self) -> bool {
         self.tiers.as_ref().is_some_and(|tiers| tiers.unreachable_bytes > 0)
     }
 
-    /// If so: `Away` while any such drive is waited for, and otherwise `Lost`.
+    /// Whether it doesn't know the keys of some of those. Its node is then no whole copy of any range.
+    pub fn has_unlisted_values(&self) -> bool {
+        self.tiers.as_ref().is_some_and(|tiers| tiers.unreachable_bytes > tiers.listed_bytes)
+    }
+
+    /// If it has unreachable values: `Away` while any such drive is waited for, and otherwise `Lost`.
     pub fn worst_drive(&self) -> Option<DriveState> {
         let waits = self.drives().iter().any(|drive| drive.state == DriveState::Away && drive.live_bytes > 0);
         self.has_unreachable_values().then_some(if waits { DriveState::Away } else { DriveState::Lost })

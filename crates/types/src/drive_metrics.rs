@@ -22,6 +22,9 @@ pub struct Tiers {
     /// From flash to drives.
     #[n(5)]
     pub moved_bytes_total: u64,
+    /// The part of the unreachable bytes whose keys are all known, and listed for repair.
+    #[n(6)]
+    pub listed_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -33,9 +33,9 @@ impl StoreHandle {
     }
 
     /// Whether this node may be unable to give a value of the span, and so is no whole copy of it. The index doesn't say which
-    /// keys have values on a drive, so one that is away counts against all.
+    /// keys have values on a drive, so one that is away counts against all, and a lost one until its values are listed for repair.
     pub fn lacks_values_in(&self, span: &Span) -> Result<bool> {
-        Ok(self.unreachable_bytes() > 0 || !self.needing_repair(span, 1)?.is_empty())
+        Ok(self.unlisted_bytes() > 0 || !self.needing_repair(span, 1)?.is_empty())
     }
 
     pub fn list_unreachable(&mut self, key: &Key) -> Result<()> {

@@ -171,7 +171,7 @@ impl Planner<'_> {
     fn is_ailing(&self, range: &Range, slot: Slot) -> bool {
         let node = self.node(slot);
         (range.lagging.contains(&node.id) && !node.recovered)
-            || node.metrics.disk.has_unreachable_values()
+            || range.may_lack_values_on(node)
             || matches!(self.condition(range, node), Condition::Absent | Condition::GivenUp)
     }
 

@@ -111,7 +111,7 @@ impl Planner<'_> {
             (spare_bytes + unusable_bytes, self.could_repair_to(node))
         } else {
             // It would never say that its copy is whole.
-            let is_fit = node.is_fit(self.now, self.settings) && !disk.has_unreachable_values();
+            let is_fit = node.is_fit(self.now, self.settings) && !disk.has_unlisted_values();
             (disk.capacity_bytes / MOVE_SPARE_PARTS, node.recovered && is_fit)
         };
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.

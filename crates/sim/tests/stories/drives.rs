@@ -188,6 +188,41 @@ fn a_drain_waits_for_another_members_drive_but_not_for_its_own_nodes() {
 }
 
 #[test]
+fn a_drain_waits_only_in_the_ranges_that_still_lack_values_of_another_members_lost_drive() {
+    let mut shape = cold(4, secs(600));
+    shape.settings.range_max_bytes = 64 << 10;
+    tell(shape, |cluster| {
+        put_cold_values(cluster, 40);
+        cluster.sleep(secs(20));
+        let (name, [_, lacking, drained]) = (Load::key(0), members(cluster, &Load::key(0)));
+        let key = Key::user(&name).unwrap();
+        cluster.script.censor = Some(Box::new(move |from, _, message| {
+            let Message::Call { op: Op::Fetch(wanted), .. } = message else { return false };
+            from == lacking && wanted.iter().any(|(other, _)| *other == key)
+        }));
+        let blank = cluster.blank_drive();
+        cluster.lose_drive(lacking, 0, blank);
+        cluster.sleep(secs(10));
+        cluster.set_draining(drained, true);
+        let is_nearly_drained = cluster.run_until(secs(120), |cluster| cluster.metrics(drained).replicas == 1);
+        assert!(is_nearly_drained, "it still has {} replicas", cluster.metrics(drained).replicas);
+        cluster.sleep(secs(20));
+        assert!(members(cluster, &name).contains(&drained));
+        let may_stop = |cluster: &mut Cluster, node| {
+            let status = cluster.status(lacking).unwrap();
+            status.nodes.iter().any(|it| NodeId::of(&it.name) == cluster.id(node) && it.safe_to_stop)
+        };
+        let now = members(cluster, &name);
+        for node in cluster.nodes().filter(|&node| node != lacking) {
+            assert_eq!(may_stop(cluster, node), !now.contains(&node), "n{node}");
+        }
+        cluster.script.censor = None;
+        assert!(cluster.run_until(secs(60), |cluster| cluster.metrics(drained).replicas == 0));
+        cluster.set_draining(drained, false);
+    });
+}
+
+#[test]
 fn a_lost_drive_is_repaired_in_many_ranges_at_once_and_from_both_peers() {
     let mut shape = cold(3, secs(600));
     shape.settings.range_max_bytes = 64 << 10;

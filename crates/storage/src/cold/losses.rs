@@ -2,6 +2,7 @@
 //!
 //! They keep their places, and their files stay. So if the drive returns, each is read from there, and stays there.
 //! A blob may pass to a key that has been visited. So the keys are walked again and again, until none of it is live.
+//! Once a walk has ended in which none of a drive's has passed on unlisted, the list says just which keys lack their values.
 
 use super::{
     Context, Drives,
@@ -26,6 +27,10 @@ pub struct Losses {
     began_at: Moment,
     /// More has been lost since the walk began.
     is_outdated: bool,
+    /// The drives that have been lost throughout the walk that is under way.
+    walking: BTreeSet<DriveNumber>,
+    /// Those all of whose blobs were listed as a walk ended, unless any has passed on since that began.
+    walked: BTreeSet<DriveNumber>,
 }
 
 impl Losses {
@@ -33,7 +38,13 @@ impl Losses {
         self.is_outdated = true;
     }
 
-    pub fn run(&mut self, drives: &Drives, cx: &mut Context) {
+    /// Live on lost drives all of whose blobs are listed for repair. See [`crate::items::Health::passed_on`].
+    pub fn listed_bytes(&self, drives: &Drives, files: &ColdFiles, passed_on: &BTreeSet<DriveNumber>) -> u64 {
+        let listed = self.walked.difference(passed_on).filter(|&&number| is_lost(drives, number));
+        listed.map(|&number| files.totals(number).live as u64).sum()
+    }
+
+    pub fn run(&mut self, drives: &Drives, passed_on: &mut BTreeSet<DriveNumber>, cx: &mut Context) {
         if self.lane.is_searching() {
             return;
         }
@@ -43,15 +54,20 @@ impl Losses {
         if drives.lost_bytes(&cx.space.cold) == 0 {
             self.lane.cursor = None;
         } else if self.lane.cursor.is_none() && self.lane.is_ready(cx.now) {
-            (self.lane.cursor, self.began_at) = (Some(walk(drives, &cx.space.cold)), cx.now);
+            self.walked = &self.walked - &std::mem::take(passed_on);
+            let all = drives.accounts.iter().map(|drive| drive.known.number);
+            self.walking = all.filter(|&number| is_lost(drives, number)).collect();
+            (self.lane.cursor, self.began_at) = (Some(walk(self.walking.clone(), &cx.space.cold)), cx.now);
         }
         self.lane.search(u64::MAX, ColdTask::FindLost, cx);
     }
 
-    /// Returns the blobs that are lost, and not listed yet.
+    /// Returns the blobs that are lost, and not listed yet. The caller lists them at once.
     pub fn on_search(&mut self, drives: &Drives, cx: &Context) -> Result<Vec<Located>> {
         let mut blobs = self.lane.on_search()?;
+        self.walking.retain(|&number| is_lost(drives, number));
         if self.lane.cursor.is_none() {
+            self.walked = std::mem::take(&mut self.walking);
             self.lane.rests_until = cx.now + cx.settings.cold.rest + (cx.now - self.began_at) * RESTS_FOR_A_WALK;
         }
         // Their drive may have returned.
@@ -60,9 +76,11 @@ impl Losses {
     }
 }
 
-fn walk(drives: &Drives, files: &ColdFiles) -> Cursor {
-    let lost = drives.accounts.iter().filter(|drive| drive.state() == DriveState::Lost);
-    let lost = BTreeSet::<DriveNumber>::from_iter(lost.map(|drive| drive.known.number));
+fn is_lost(drives: &Drives, number: DriveNumber) -> bool {
+    drives.get(number).is_some_and(|drive| drive.state() == DriveState::Lost)
+}
+
+fn walk(lost: BTreeSet<DriveNumber>, files: &ColdFiles) -> Cursor {
     let with_gone = files.iter().filter(|(_, files)| files.totals().stuck > 0).flat_map(|(_, files)| files.iter());
     let gone = BTreeSet::<SegmentId>::from_iter(with_gone.filter(|(_, it)| it.state == State::Gone).map(|(id, _)| id));
     let is_lost = move |id: SegmentId| id.drive().is_some_and(|drive| lost.contains(&drive) || gone.contains(&id));

@@ -21,7 +21,6 @@ impl Store {
     }
 
     /// Whether any blob can't be read here: it waits for repair, or it is among the [`Store::unreachable_bytes`].
-    /// Nothing tells which ranges those belong to, so no replica here is then known to be whole.
     pub fn lacks_values(&self) -> bool {
         self.is_missing_any() || self.unreachable_bytes() > 0
     }
@@ -33,7 +32,13 @@ impl Store {
         self.cold.drives.unreachable_bytes(&self.space.cold)
     }
 
-    /// The part of those that is on drives which are only away, and so may come back.
+    /// The part of those that may not be listed for repair. Nothing tells which ranges that belongs to.
+    pub fn unlisted_bytes(&self) -> u64 {
+        let Cold { drives, losses, .. } = &self.cold;
+        self.unreachable_bytes() - losses.listed_bytes(drives, &self.space.cold, &self.health.passed_on)
+    }
+
+    /// The part that is on drives which are only away, and so may come back.
     pub fn away_bytes(&self) -> u64 {
         self.cold.drives.away_bytes(&self.space.cold)
     }
@@ -58,7 +63,12 @@ impl Store {
 
     /// Whether all its blobs can be read here, for all that is known. Only then may anything be built on them.
     pub fn has_all_blobs(&self, record: &Record) -> bool {
-        !record.needs_repair() && !record.slots().any(|slot| self.is_unreachable(&slot.place))
+        !record.needs_repair() && !self.has_unreachable_blob(record)
+    }
+
+    /// Whether any is among the [`Store::unreachable_bytes`].
+    pub fn has_unreachable_blob(&self, record: &Record) -> bool {
+        record.slots().any(|slot| self.is_unreachable(&slot.place))
     }
 
     /// Lists those of the key's blobs for repair that are among the [`Store::unreachable_bytes`], since they are needed now.
@@ -82,6 +92,7 @@ impl Store {
             flash_used_bytes: self.space.used_bytes(),
             flash_live_bytes: self.space.totals().live as u64,
             unreachable_bytes: self.unreachable_bytes(),
+            listed_bytes: self.unreachable_bytes() - self.unlisted_bytes(),
             moved_bytes_total: self.cold.mover.moved_bytes_total,
         }))
     }
@@ -189,9 +200,10 @@ impl Store {
         let may_move = self.has_room_to_repoint() && self.is_tidy;
         // During a salvage a wrong row may name any old block. So only new blobs move then, and only into new files.
         let may_mark = self.has_room_to_repoint() && !self.is_mending();
+        let mut passed_on = std::mem::take(&mut self.health.passed_on);
         self.with_cold(|Cold { drives, mover, losses, scrub }, cx| {
             if may_mark {
-                losses.run(drives, cx);
+                losses.run(drives, &mut passed_on, cx);
                 scrub.run(drives, cx);
             }
             if may_move {
@@ -199,6 +211,7 @@ impl Store {
             }
             drives.tend(removal, cx);
         });
+        self.health.passed_on = passed_on;
     }
 
     pub(super) fn finish_cold(&mut self, task: ColdTask, job: JobId, done: Done) -> Result<()> {

@@ -162,6 +162,13 @@ impl Node {
         panic!("it still lacks values: {:?}", self.rig.store)
     }
 
+    #[track_caller]
+    fn assert_that_it_knows_what_is_unlisted(&self) {
+        let store = &self.rig.store;
+        let mut records = store.view().items(&Span::all()).flatten().map(|(_, record)| record);
+        assert!(store.unlisted_bytes() > 0 || records.all(|it| it.needs_repair() || !store.has_unreachable_blob(&it)));
+    }
+
     fn drives(&self) -> Vec<DriveMetrics> {
         self.rig.store.metrics().tiers.map_or(Vec::new(), |tiers| tiers.drives)
     }
@@ -481,6 +488,24 @@ fn a_drive_that_is_replaced_is_lost_at_once() {
     assert!(node.repair() > 50);
     node.wait(1);
     assert_eq!(node.states(), [DriveState::Up; 3]);
+}
+
+#[test]
+fn a_lost_drive_s_values_count_as_listed_only_after_a_walk_in_which_none_has_changed_its_key() {
+    let mut node = Node::loaded();
+    node.bays(|bays| bays.mount("/b", Platter::blank(9, DRIVE_BYTES)));
+    for round in 0..3 {
+        node.rig.begin_tick();
+        for number in 400 * round..400 * (round + 1) {
+            let record = node.rig.record(&key(number));
+            node.rig.store.rename((&key(number), &record), &key(number + 400), None, record.item.clone(), None);
+        }
+        node.rig.settle();
+        node.assert_that_it_knows_what_is_unlisted();
+    }
+    node.wait(30);
+    node.assert_that_it_knows_what_is_unlisted();
+    assert!(node.rig.store.unlisted_bytes() == 0 && node.rig.store.unreachable_bytes() > 0);
 }
 
 #[test]
@@ -827,6 +852,7 @@ fn whatever_drives_do_a_store_that_says_it_is_whole_can_read_every_value() {
             }
             node.rig.tick();
             node.rig.store.audit().unwrap();
+            node.assert_that_it_knows_what_is_unlisted();
             if step % 10 == 0 && !node.rig.store.lacks_values() {
                 assert_eq!(node.unreadable(), 0, "step {step}");
             }

@@ -327,10 +327,16 @@ impl Rig {
     }
 
     pub fn tick(&mut self) {
+        self.begin_tick();
+        self.settle();
+    }
+
+    /// Its jobs have their snapshots, and have yet to run.
+    pub fn begin_tick(&mut self) {
         self.now = self.now + Duration::from_millis(100);
         self.store.set_drive_policy(self.policy);
         self.store.tick(self.now, self.unix_ms(), true).unwrap();
-        self.settle();
+        self.delayed.extend(self.store.flush(self.now).unwrap());
     }
 
     pub fn checkpoint(&mut self) {

@@ -289,3 +289,11 @@ fn the_busiest_keys_and_what_can_stop_together_keep_their_bytes() {
     golden.record(NodeStatus { host_safe_to_stop: Some(true), zone_safe_to_stop: Some(false), ..Default::default() });
     insta::assert_snapshot!(golden.to_string());
 }
+
+#[test]
+fn a_node_s_flash_and_drives() {
+    let mut golden = Golden::default();
+    let drives = vec![oncekv_types::DriveMetrics { path: "/hdd".into(), live_bytes: 1, ..Default::default() }];
+    golden.record(oncekv_types::Tiers { drives, unreachable_bytes: 3, listed_bytes: 2, ..Default::default() });
+    insta::assert_snapshot!(golden);
+}

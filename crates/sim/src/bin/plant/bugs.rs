@@ -19,8 +19,8 @@ pub const BUGS: [Bug; 85] = [
         name: "away-drive-counts-as-whole",
         edit: (
             "crates/node/src/env/store.rs",
-            "self.unreachable_bytes() > 0 ||",
-            "self.unreachable_bytes() > self.away_bytes() ||",
+            "self.unlisted_bytes() > 0 ||",
+            "self.unlisted_bytes() > self.away_bytes() ||",
         ),
     },
     Bug {
