@@ -5,7 +5,7 @@
 
 use crate::{
     Error,
-    bases::{Entry, SIZES, Sent},
+    bases::{Entry, Kept, SIZES, Sent},
     payload::Payload,
     transport::{Call, Transport, version},
 };
@@ -14,7 +14,8 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, header};
 use oncekv_api::{
     ATTRIBUTES, CONTENT_TYPE, CodedValue, EDITS_CODING, EXPIRES, IDEMPOTENCY_KEY, NEEDS_VALUE, ZSTD_CODING,
 };
-use oncekv_types::{Value, Version};
+use oncekv_codec::{Packed, looks_compressible};
+use oncekv_types::{Fingerprint, Value, Version};
 use std::{
     sync::{
         Arc, OnceLock,
@@ -77,21 +78,26 @@ impl Codings {
 impl Transport {
     /// As [`Transport::fetch`], for any write.
     pub async fn write(self: &Arc<Self>, mut call: Call) -> Result<Response<Bytes>, Error> {
-        let taken = call.key.as_deref().and_then(|key| self.bases.take(key));
+        let (taken, packs) = call.key.as_deref().map(|key| self.bases.take(key)).unwrap_or_default();
         let Some(value) = call.plain_value() else { return self.fetch(&call).await };
-        if self.codings.are_offered() {
-            let edits = match &taken {
-                Some(Entry::Base(base, old)) if self.codings.takes_edits.load(Relaxed) && call.may_replace(*base) => {
-                    call.as_edits(*base, old.clone(), value.clone()).await
-                }
-                _ => None,
-            };
-            let is_edits = edits.is_some();
-            let first = if is_edits { edits } else { call.compressed(value.clone()).await };
-            let shorter = |first| Shorter { first, is_edits, second: OnceLock::new(), is_refused: false.into() }.into();
-            call.shorter = first.map(shorter);
-        }
-        let taken = taken.filter(|entry| matches!(entry, Entry::Rivalled(_)));
+        let (rivalry, size_bytes, is_text) =
+            (taken.as_ref().map_or(0, Entry::rivalry), value.len(), looks_compressible(&value));
+        let is_offered = self.codings.are_offered();
+        let base = match taken {
+            Some(Entry::Base { version, kept, .. }) if is_offered && self.codings.takes_edits.load(Relaxed) => {
+                call.may_replace(version).then_some((version, kept))
+            }
+            _ => None,
+        };
+        let keeps = self.bases.is_worth_keeping(size_bytes, is_text);
+        let has_work = base.is_some() || keeps || (is_offered && is_text);
+        let work = Work { value, base, compresses: is_offered && is_text, keeps, packs: packs && is_text };
+        let (coded, kept) =
+            work_on(if has_work { size_bytes } else { 0 }, || Some(work.run())).await.unwrap_or_default();
+        call.shorter = coded.map(|coded| {
+            let is_edits = matches!(coded.1, CodedValue::Edited { .. });
+            Shorter { first: call.coded(coded), is_edits, second: OnceLock::new(), is_refused: false.into() }.into()
+        });
         let response = self.fetch(&call).await?;
         let sent = match call.shorter.as_deref() {
             Some(shorter) if shorter.is_refused.load(Relaxed) => {
@@ -102,11 +108,61 @@ impl Transport {
             Some(Shorter { is_edits: true, .. }) => Sent::Edits,
             _ => Sent::Value,
         };
+        if sent == Sent::Edits {
+            self.bases.note_edits(size_bytes, is_text);
+        }
         if let Some((key, version)) = call.key.as_deref().zip(version(&response).and_then(|text| text.parse().ok())) {
-            self.bases.note_put(key, (version, &value), taken, sent);
+            self.bases.note_put(key, version, kept, rivalry, sent);
         }
         Ok(response)
     }
+}
+
+/// All that a put does with its value's bytes, while those are in the processor's cache.
+struct Work {
+    value: Bytes,
+    base: Option<(Version, Kept)>,
+    compresses: bool,
+    keeps: bool,
+    packs: bool,
+}
+
+/// A body, and what it stands for.
+type Coded = (Bytes, CodedValue);
+
+impl Work {
+    /// What to send, and what to keep.
+    fn run(self) -> (Option<Coded>, Option<Kept>) {
+        let Self { value, base, compresses, keeps, packs } = self;
+        let (version, old, packed) = match base {
+            Some((version, Kept::Plain(old))) => (version, Some(old), None),
+            Some((version, Kept::Packed(packed))) => (version, packed.unpack(), Some(packed)),
+            None => Default::default(),
+        };
+        if let Some(patch) = old.as_ref().and_then(|old| oncekv_codec::edits_to_send(old, &value)) {
+            let new = Value::new(value.clone());
+            let (fingerprint, digest) = (new.fingerprint(), new.digest());
+            let packed =
+                || packed.and_then(|it| it.patched(&patch, fingerprint)).or_else(|| compress(&value).map(pack));
+            let kept = packs.then(packed).flatten().map_or_else(|| Kept::copy_of(&value, old), Kept::Packed);
+            return (Some((patch, CodedValue::Edited { fingerprint, digest, base: version })), Some(kept));
+        }
+        let compressed = compresses.then(|| compress(&value)).flatten();
+        let kept = || match compressed.clone().filter(|_| packs) {
+            Some(compressed) => Kept::Packed(pack(compressed)),
+            None => Kept::copy_of(&value, old),
+        };
+        let kept = keeps.then(kept);
+        (compressed.map(|(blob, fingerprint)| (blob, CodedValue::Compressed(fingerprint))), kept)
+    }
+}
+
+fn compress(value: &Bytes) -> Option<(Bytes, Fingerprint)> {
+    Some((oncekv_codec::compress_to_send(value)?, Value::new(value.clone()).fingerprint()))
+}
+
+fn pack((blob, fingerprint): (Bytes, Fingerprint)) -> Packed {
+    Packed::new(blob, fingerprint)
 }
 
 impl Call {
@@ -123,8 +179,10 @@ impl Call {
         };
         match error {
             Error::Refused { code, .. } if code == NEEDS_VALUE && shorter.second.get().is_none() => {
-                let compressed = self.compressed(self.plain_value().expect("it has been shortened")).await;
-                shorter.second.get_or_init(|| compressed);
+                let value = self.plain_value().expect("it has been shortened");
+                let compressed = work_on(value.len(), move || compress(&value)).await;
+                let coded = |(blob, fingerprint)| self.coded((blob, CodedValue::Compressed(fingerprint)));
+                shorter.second.get_or_init(|| compressed.map(coded));
             }
             // The second is a gateway's refusal.
             Error::Refused { .. } | Error::OutcomeUnknown(_) => shorter.is_refused.store(true, Relaxed),
@@ -149,24 +207,7 @@ impl Call {
             && self.headers.get(header::IF_MATCH).is_none_or(|wanted| *wanted == format!("\"{base}\""))
     }
 
-    async fn as_edits(&self, base: Version, old: Bytes, new: Bytes) -> Option<Self> {
-        let differ = |new: Bytes| {
-            move || {
-                let (patch, new) = (oncekv_codec::edits_to_send(&old, &new)?, Value::new(new));
-                Some((patch, CodedValue::Edited { fingerprint: new.fingerprint(), digest: new.digest(), base }))
-            }
-        };
-        Some(self.coded(work_on(new.len(), differ(new)).await?))
-    }
-
-    async fn compressed(&self, value: Bytes) -> Option<Self> {
-        let bytes = oncekv_codec::looks_compressible(&value).then_some(value.len())?;
-        let compress =
-            || Some((oncekv_codec::compress_to_send(&value)?, CodedValue::Compressed(Value::new(value).fingerprint())));
-        Some(self.coded(work_on(bytes, compress).await?))
-    }
-
-    fn coded(&self, (body, value): (Bytes, CodedValue)) -> Self {
+    fn coded(&self, (body, value): Coded) -> Self {
         let mut headers = self.headers.clone();
         headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(value.coding()));
         let text = value.to_string().try_into().expect("it is plain text");

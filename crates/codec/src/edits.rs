@@ -110,6 +110,13 @@ pub fn fold(
     patch.is_empty().then(|| (Value::new(value.into()), expanded))
 }
 
+/// The value after these patches, each of which a newline follows. It copies the bytes once.
+pub fn after_patches(value: &[u8], patches: &[u8]) -> Option<Vec<u8>> {
+    let mut pieces = Pieces { pieces: [Step::Old(0..value.len())].into(), size_bytes: value.len() as u64 };
+    each_patch(vec![patches], |patch| pieces.patch(patch))?;
+    pieces.join(value)
+}
+
 /// `take` takes one patch off the bytes that it is given.
 fn each_patch<'a>(runs: Vec<&'a [u8]>, mut take: impl FnMut(&mut &'a [u8]) -> Option<()>) -> Option<()> {
     for mut patches in runs {

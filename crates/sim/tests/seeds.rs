@@ -30,6 +30,8 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "answer: unknown",
         "answer: later page",
         "answer: batch applied",
+        "answer: stored from a patch",
+        "answer: a put needs its value",
         "copy: a round installed",
         "drive: append",
         "drive: read for a client",

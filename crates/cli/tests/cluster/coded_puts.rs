@@ -71,6 +71,20 @@ async fn a_save_travels_as_its_edits_and_does_all_that_a_put_does() {
 }
 
 #[tokio::test]
+async fn drafts_that_fit_the_cache_only_compressed_still_travel_as_edits() {
+    let cluster = Cluster::start("--nodes 1");
+    let client = connect(Client::builder(&cluster.endpoint()).cache_bytes(8 * SIZE_BYTES as usize)).await;
+    let mut drafts = Vec::from_iter((0..10).map(text));
+    for round in 0..12 {
+        for (key, draft) in drafts.iter_mut().enumerate() {
+            let sent_bytes = sent_by(&client, client.put(&key.to_string(), edit(draft, round))).await;
+            assert!(sent_bytes < 1000 || round < 6, "{sent_bytes} bytes in round {round}");
+        }
+    }
+    (0..10).for_each(|key| assert!(cluster.node(1).get(&kv(&key.to_string())).body == drafts[key]));
+}
+
+#[tokio::test]
 async fn a_save_applies_once_whichever_forms_its_attempts_have() {
     let (relay, cluster) = Relay::with_cluster();
     let (client, mut draft) = (connect(Client::builder(&relay.url)).await, text(1));
