@@ -98,18 +98,20 @@ impl<'a> Finder<'a> {
     }
 }
 
-/// How many of the base's bytes are in none of the pieces.
-fn unused_bytes(base: &[u8], mut pieces: Vec<Range<usize>>) -> usize {
+/// The stretches of the base that are in none of the pieces.
+fn unused<'a>(base: &'a [u8], mut pieces: Vec<Range<usize>>) -> Vec<&'a [u8]> {
     pieces.sort_unstable_by_key(|piece| piece.start);
-    let step = |(unused, end): (usize, usize), piece: Range<usize>| {
-        (unused + piece.start.saturating_sub(end), end.max(piece.end))
-    };
-    let (unused, end) = pieces.into_iter().fold((0, 0), step);
-    unused + base.len() - end
+    pieces.push(base.len()..base.len());
+    let (mut gaps, mut end) = (Vec::with_capacity(pieces.len()), 0);
+    for piece in pieces {
+        gaps.extend(base.get(end..piece.start));
+        end = end.max(piece.end);
+    }
+    gaps
 }
 
-/// `None` if the value has little in common with the base. Also says how many of the base's bytes it doesn't use.
-pub fn encode(base: &[u8], value: &[u8]) -> Option<(Bytes, usize)> {
+/// `None` if the value has little in common with the base. Also gives the stretches of the base that it doesn't use.
+pub fn encode<'a>(base: &'a [u8], value: &[u8]) -> Option<(Bytes, Vec<&'a [u8]>)> {
     let finder = Finder::new(base);
     if !finder.resembles(value) {
         return None;
@@ -134,7 +136,7 @@ pub fn encode(base: &[u8], value: &[u8]) -> Option<(Bytes, usize)> {
     with_frame(&script, |frame| {
         let (script_bytes, rest) =
             if frame.len() + 4 <= script.len() { (script.len(), frame) } else { (0, &script[..]) };
-        Some(([&minicbor::to_vec(script_bytes).ok()?, rest].concat().into(), unused_bytes(base, pieces)))
+        Some(([&minicbor::to_vec(script_bytes).ok()?, rest].concat().into(), unused(base, pieces)))
     })?
 }
 

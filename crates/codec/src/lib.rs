@@ -158,17 +158,22 @@ impl ExpandedBase {
 fn differ_from(value: &Value, ancestry: Ancestry, old: &[u8]) -> Difference {
     let (Ancestry { base, spent_bytes, deltas, .. }, bytes) = (ancestry, value.bytes());
     let base_bytes = base.blob.fingerprint.size_bytes as usize;
-    let Some((delta, unused_bytes)) = delta::encode(old, bytes) else { return Difference::Unrelated };
+    let Some((delta, unused)) = delta::encode(old, bytes) else { return Difference::Unrelated };
     if delta.len() > ancestry.worth_bytes(bytes.len()) || !passes_check(delta::gives(old, &delta, bytes)) {
         return Difference::Drifted;
     }
     // The bytes that the value no longer has may be most of what the base takes, if the others compress well.
+    // They are few as a rule, and so cheaper to compress than the value.
     let together_bytes = base_bytes + delta.len();
-    let halves_it = || match value.compressed() {
-        Some(blob) => blob.bytes().len() <= together_bytes / 2,
-        None => frames::compress(bytes, together_bytes / 2).is_some(),
+    let may_be_most = || {
+        2 * unused.iter().map(|stretch| stretch.len()).sum::<usize>() > base_bytes
+            && frames::compress(&unused.concat(), base_bytes / 2).is_none()
     };
-    if 2 * unused_bytes > base_bytes && halves_it() {
+    let halves_it = match value.compressed() {
+        Some(blob) => blob.bytes().len() <= together_bytes / 2,
+        None => may_be_most() && frames::compress(bytes, together_bytes / 2).is_some(),
+    };
+    if halves_it {
         return Difference::Drifted;
     }
     let blob = Value::new(delta);

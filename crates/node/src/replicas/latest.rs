@@ -1,38 +1,51 @@
-//! The latest of a stream of pairs, for when each entry adds one and hardly anyone asks. Adding one only appends it.
+//! The latest of a stream of pairs, for when each entry adds one. Adding one only appends it, since most are never asked for.
 
 use rustc_hash::FxHashMap;
 use std::hash::Hash;
 
 pub struct Latest<K, V> {
-    newer: Vec<(K, V)>,
-    older: Vec<(K, V)>,
-    /// Of all of `older`, and the first `indexed` of `newer`. It is made only when someone asks.
-    index: Option<FxHashMap<K, V>>,
-    indexed: usize,
+    newer: Generation<K, V>,
+    older: Generation<K, V>,
+}
+
+struct Generation<K, V> {
+    pairs: Vec<(K, V)>,
+    /// The places of the first `indexed` pairs. It grows only when someone asks, as a leader does for each brief key.
+    index: FxHashMap<K, u32>,
+    indexed: u32,
 }
 
 impl<K, V> Default for Latest<K, V> {
     fn default() -> Self {
-        Self { newer: Vec::new(), older: Vec::new(), index: None, indexed: 0 }
+        let empty = || Generation { pairs: Vec::new(), index: FxHashMap::default(), indexed: 0 };
+        Self { newer: empty(), older: empty() }
     }
 }
 
 impl<K: Copy + Eq + Hash, V: Copy> Latest<K, V> {
     /// It keeps at least the last `count`, and at most twice as many. `forget` sees each that it lets go.
     pub fn push(&mut self, key: K, value: V, count: usize, forget: impl FnMut((K, V))) {
-        if self.newer.len() >= count {
-            self.older.drain(..).for_each(forget);
+        if self.newer.pairs.len() >= count {
+            self.older.pairs.drain(..).for_each(forget);
+            self.older.index.clear();
+            self.older.indexed = 0;
             std::mem::swap(&mut self.newer, &mut self.older);
-            (self.index, self.indexed) = (None, 0);
         }
-        self.newer.reserve_exact(count.saturating_sub(self.newer.len()));
-        self.newer.push((key, value));
+        let pairs = &mut self.newer.pairs;
+        pairs.reserve_exact(count.saturating_sub(pairs.len()));
+        pairs.push((key, value));
     }
 
     /// The last that was pushed for the key.
     pub fn get(&mut self, key: K) -> Option<V> {
-        let index = self.index.get_or_insert_with(|| self.older.iter().copied().collect());
-        index.extend(self.newer[std::mem::replace(&mut self.indexed, self.newer.len())..].iter().copied());
-        index.get(&key).copied()
+        self.newer.get(key).or_else(|| self.older.get(key))
+    }
+}
+
+impl<K: Copy + Eq + Hash, V: Copy> Generation<K, V> {
+    fn get(&mut self, key: K) -> Option<V> {
+        let first = std::mem::replace(&mut self.indexed, self.pairs.len() as u32);
+        self.index.extend(self.pairs[first as usize..].iter().map(|(key, _)| *key).zip(first..));
+        Some(self.pairs[*self.index.get(&key)? as usize].1)
     }
 }
