@@ -62,8 +62,6 @@ pub(crate) enum Entry {
         /// The edits of the save that made it were refused.
         met_rival: bool,
     },
-    /// The key's stored base, and what further deltas on it may take.
-    Stored(Version, Bytes, usize),
     /// For so many more saves.
     Rivalled(u8),
 }
@@ -131,9 +129,7 @@ impl Bases {
 
     /// The object's value must share no larger buffer.
     pub fn note_read(&self, key: &str, Object { version, value, .. }: &Object) {
-        if let Some(version) =
-            version.parse().ok().filter(|_| SIZES.contains(&value.len()) && !*oncekv_codec::SENDS_DELTAS)
-        {
+        if let Some(version) = version.parse().ok().filter(|_| SIZES.contains(&value.len())) {
             self.insert(key, Entry::Base { version, kept: Kept::Plain(value.clone()), met_rival: false });
         }
     }
@@ -164,7 +160,7 @@ impl Bases {
         self.insert(key, entry);
     }
 
-    pub fn insert(&self, key: &str, entry: Entry) {
+    fn insert(&self, key: &str, entry: Entry) {
         // They are freed outside the lock.
         let (mut gone, bytes, name) = (Vec::new(), weight(key, &entry), key.into());
         let mut state = self.state();
@@ -190,14 +186,13 @@ impl Entry {
         match *self {
             Self::Base { met_rival, .. } => met_rival.into(),
             Self::Rivalled(saves) => saves + 1,
-            Self::Stored(..) => 0,
         }
     }
 }
 
 fn weight(key: &str, entry: &Entry) -> usize {
     let value_bytes = match entry {
-        Entry::Base { kept: Kept::Plain(value), .. } | Entry::Stored(_, value, _) => value.len(),
+        Entry::Base { kept: Kept::Plain(value), .. } => value.len(),
         Entry::Base { kept: Kept::Packed(packed), .. } => packed.held_bytes(),
         Entry::Rivalled(_) => 0,
     };

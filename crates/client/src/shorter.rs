@@ -80,9 +80,6 @@ impl Transport {
     pub async fn write(self: &Arc<Self>, mut call: Call) -> Result<Response<Bytes>, Error> {
         let (taken, packs) = call.key.as_deref().map(|key| self.bases.take(key)).unwrap_or_default();
         let Some(value) = call.plain_value() else { return self.fetch(&call).await };
-        if *oncekv_codec::SENDS_DELTAS {
-            return self.put_delta(call, value, taken).await;
-        }
         let (rivalry, size_bytes, is_text) =
             (taken.as_ref().map_or(0, Entry::rivalry), value.len(), looks_compressible(&value));
         let is_offered = self.codings.are_offered();
@@ -166,41 +163,6 @@ fn compress(value: &Bytes) -> Option<(Bytes, Fingerprint)> {
 
 fn pack((blob, fingerprint): (Bytes, Fingerprint)) -> Packed {
     Packed::new(blob, fingerprint)
-}
-
-impl Transport {
-    async fn put_delta(
-        self: &Arc<Self>,
-        mut call: Call,
-        value: Bytes,
-        taken: Option<Entry>,
-    ) -> Result<Response<Bytes>, Error> {
-        let (mut first, mut next) = (None, None);
-        if let Some(Entry::Stored(base, old, left_bytes)) = taken
-            && let Some(delta) = oncekv_codec::delta_to_send(&old, &value, left_bytes)
-        {
-            let new = Value::new(value.clone());
-            next = Some(Entry::Stored(base, old, left_bytes - delta.len()));
-            first = Some(
-                call.coded((delta, CodedValue::Edited { fingerprint: new.fingerprint(), digest: new.digest(), base })),
-            );
-        }
-        let first = if first.is_some() {
-            first
-        } else {
-            compress(&value).map(|(blob, it)| call.coded((blob, CodedValue::Compressed(it))))
-        };
-        let is_edits = next.is_some();
-        call.shorter =
-            first.map(|first| Shorter { first, is_edits, second: OnceLock::new(), is_refused: false.into() }.into());
-        let response = self.fetch(&call).await?;
-        let next = next.filter(|_| call.shorter.as_ref().is_some_and(|it| it.second.get().is_none()));
-        next.iter().for_each(|_| self.bases.note_edits(value.len(), true));
-        let (stored, sent_bytes) = (version(&response).and_then(|text| text.parse().ok()), call.to_send().body.size());
-        let new = || Some(Entry::Stored(stored?, Bytes::copy_from_slice(&value), sent_bytes? as usize));
-        call.key.iter().zip(next.or_else(new)).for_each(|(key, entry)| self.bases.insert(key, entry));
-        Ok(response)
-    }
 }
 
 impl Call {

@@ -58,19 +58,3 @@ fn gives(old: &[u8], mut patch: &[u8], mut new: &[u8]) -> Option<bool> {
     }
     Some(patch.is_empty() && old.get(done..)? == new)
 }
-
-/// A trial, which was not kept: with `ONCEKV_TRIAL_DELTAS` set on clients and nodes, a save travels as its stored delta.
-pub static SENDS_DELTAS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("ONCEKV_TRIAL_DELTAS").is_some());
-
-pub fn delta_to_send(base: &[u8], value: &[u8], most_bytes: usize) -> Option<Bytes> {
-    crate::delta::encode(base, value).map(|(delta, _)| delta).filter(|delta| delta.len() <= most_bytes)
-}
-
-pub fn delta_gives(base: &crate::ExpandedBase, delta: &[u8], fingerprint: Fingerprint) -> bool {
-    let mut checksum = 0;
-    let sum = |step: crate::step::Step| {
-        step.bytes(&base.bytes).map(|bytes| checksum = oncekv_types::checksum_after(checksum, bytes))
-    };
-    crate::delta::walk(delta, fingerprint.size_bytes as usize, sum).is_some() && checksum == fingerprint.checksum
-}

@@ -57,15 +57,7 @@ impl Api {
                 (Change::Put { value, attributes, modified_unix_ms: None, guard: None }, Some(reservation))
             }
             CodedValue::Edited { fingerprint, digest, base } => {
-                let patch = match *oncekv_codec::SENDS_DELTAS {
-                    true => Ok(Patch {
-                        edits: oncekv_types::Value::new(body),
-                        reach: Default::default(),
-                        claims: Vec::new(),
-                        put: None,
-                    }),
-                    false => work_on(body.len(), || Patch::new(body, Vec::new())).await,
-                };
+                let patch = work_on(body.len(), || Patch::new(body, Vec::new())).await;
                 let patch = patch.map_err(|error| Failure::bad("bad_edits", error))?;
                 let put = Some(PatchedPut { base, attributes, fingerprint, digest }.into());
                 (Change::Patch(Patch { put, ..patch }), None)

@@ -214,44 +214,6 @@ impl Encoder {
         Ok(encoded)
     }
 
-    pub async fn check_delta(
-        &self,
-        range: RangeId,
-        key: &Key,
-        delta: &Value,
-        put: &oncekv_types::PatchedPut,
-    ) -> Served<Option<Form>> {
-        let record = self.record_soon(key).await?.filter(|it| it.item.base_version() == put.base);
-        let Some(record) = record else { return Ok(None) };
-        let (base, fingerprint, stored) = (oncekv_codec::base_of(&record.item), put.fingerprint, delta.fingerprint());
-        if !record.item.keeps_earlier() && !self.spreads(range, put.base).await {
-            return Ok(None);
-        }
-        let found = match self.state.with(|state| state.bases.find(Part::Leader, base)) {
-            Some(found) => found,
-            None => {
-                let located = Vec::from_iter(self.record_at_hand(key)?.and_then(|it| it.locate_version(key, put.base)));
-                let Some(blob) = self.read_soon(located).await.and_then(|mut blobs| blobs.pop()) else {
-                    return Ok(None);
-                };
-                self.cache(put.base, blob.copied());
-                Found { blob, expanded: None, is_worth_expanding: false }
-            }
-        };
-        let (delta, Found { blob, expanded, is_worth_expanding }) = (delta.clone(), found);
-        let check = move || {
-            let expanded = expanded.or_else(|| ExpandedBase::of(base, &blob))?;
-            oncekv_codec::delta_gives(&expanded, delta.bytes(), fingerprint).then_some(expanded)
-        };
-        let Some(expanded) = self.cx.compute_on(Some(fingerprint.size_bytes.into()), check).await else {
-            return Ok(None);
-        };
-        if is_worth_expanding {
-            self.state.with(|state| state.bases.insert_expanded(Part::Leader, expanded));
-        }
-        Ok(self.is_base(key, put.base)?.then_some(Form::Delta { stored, base, spent_bytes: 0, sketch: None }))
-    }
-
     async fn encode(&self, put: Subject<'_>) -> Served<Encoded> {
         let most_bytes = self.cx.env(|env| env.settings.waiting_bytes);
         if self.state.with(|state| state.busy.turns_away(put.value.size_bytes(), most_bytes)) {
@@ -267,12 +229,6 @@ impl Encoder {
     }
 
     async fn choose_form(&self, put: &Subject<'_>) -> Result<Encoded> {
-        // Its client takes it for the next base.
-        if let Some(blob) = put.value.compressed().filter(|_| *oncekv_codec::SENDS_DELTAS) {
-            self.record_at_hand(put.key)?.iter().for_each(|old| self.uncache(old.item.base_version()));
-            self.cache(put.version, blob.clone());
-            return Ok(self.whole(put).await);
-        }
         let Some(prospect) = self.prospect(put).await? else { return Ok(self.whole(put).await) };
         let base = prospect.ancestry.base.blob.version;
         let encoded = match self.base_blob(put, prospect).await? {

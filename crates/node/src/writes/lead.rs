@@ -110,7 +110,6 @@ impl Leader {
         }
         let outcome = match attempt.write.change {
             Change::Batch(_) => Box::pin(self.run_batch(*attempt)).await,
-            Change::Patch(Patch { put: Some(_), .. }) if *oncekv_codec::SENDS_DELTAS => self.take_delta(attempt).await,
             Change::Patch(_) => self.edit(attempt).await,
             _ => self.propose(attempt).await,
         };
@@ -147,19 +146,6 @@ impl Leader {
         });
         let write = Ready { range, term, version, command, blob: None, waiter, expiry, guarded_at: None, due_by: None };
         (write.into(), change, encoding)
-    }
-
-    async fn take_delta(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
-        let (mut write, Change::Patch(Patch { edits, put: Some(put), .. }), _) = self.unpack(*attempt) else {
-            unreachable!("it is a delta")
-        };
-        let key = write.command.key.clone();
-        let _turn = self.turns.share(&key).await;
-        let form = self.encoder.check_delta(write.range, &key, &edits, &put).await?.ok_or(Error::NeedsValue)?;
-        write.command.action =
-            Action::Put(Put { fingerprint: put.fingerprint, date: None, attributes: put.attributes, form });
-        write.blob = Some(edits);
-        self.submit(write).await
     }
 
     async fn edit(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
