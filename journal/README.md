@@ -89,6 +89,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Scans across ranges](scans-across-ranges.md) | One point in time, with no clock |
 | [Peer links](peer-links.md) | Quick to heal, and never cut for being slow |
 | [Owners in the node](node-owners.md) | Layers of owners, on one thread |
+| [Shorter puts](shorter-puts.md) | Our clients send edits, not the stored delta; saves in a batch; expanded bases |
 | [The loop](loop.md) | Why a node still has one, and what a put or an edit costs it |
 | [Making the code easier to change](ease-of-change.md) | Status and requests leave `types`; derived timeouts, assertions and a quick check |
 | [Back-pressure](back-pressure.md) | One rule for slow followers, and a reason for every wait |
