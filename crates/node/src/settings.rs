@@ -73,7 +73,7 @@ impl Default for Compression {
 impl Compression {
     /// Whether to try.
     pub(crate) fn suits(&self, key: &Key, value: &Value) -> bool {
-        self.covers(key) && oncekv_codec::looks_compressible(value.bytes())
+        self.covers(key) && value.sampled().unwrap_or_else(|| oncekv_codec::looks_compressible(value.bytes()))
     }
 
     /// Whether the key's value may be stored with the help of an earlier one.

@@ -6,6 +6,7 @@
 use crate::model::RowSize;
 use oncekv_types::{BatchId, Few, Key, LogIndex, Moment, RangeId, Span};
 use std::{
+    cell::{RefCell, RefMut},
     collections::{BTreeMap, VecDeque, hash_map::Entry},
     time::Duration,
 };
@@ -64,20 +65,50 @@ struct Account {
     unapplied: VecDeque<(LogIndex, Cost)>,
     /// Of batches that have been prepared, each with when it lapses.
     held: Vec<(Moment, Cost)>,
-    /// The largest that any of those costs gives each key, and how many give it one.
-    items: foldhash::HashMap<Key, (RowSize, u32)>,
+    items: RefCell<Items>,
 }
 
-impl Account {
-    fn release(&mut self, cost: Cost, total: &mut Promised) {
-        self.promised.remove(&cost);
-        total.remove(&cost);
+/// The items of an account's costs. Few writes ask, so a cost is counted only once one does.
+#[derive(Default)]
+struct Items {
+    /// The largest that any counted cost gives each key, and how many give it one.
+    largest: foldhash::HashMap<Key, (RowSize, u32)>,
+    /// How many of the first unapplied costs are counted. All that are held are.
+    counted: usize,
+}
+
+impl Items {
+    fn add(&mut self, cost: &Cost) {
+        for (key, size) in cost.items.iter() {
+            let (largest, count) = self.largest.entry(key.clone()).or_default();
+            (*largest, *count) = (largest.or_larger(*size), *count + 1);
+        }
+    }
+
+    fn remove(&mut self, cost: Cost) {
         for (key, _) in cost.items {
-            let Entry::Occupied(mut item) = self.items.entry(key) else { unreachable!("it was counted") };
+            let Entry::Occupied(mut item) = self.largest.entry(key) else { unreachable!("it was counted") };
             item.get_mut().1 -= 1;
             if item.get().1 == 0 {
                 item.remove();
             }
+        }
+    }
+}
+
+impl Account {
+    fn items(&self) -> RefMut<'_, Items> {
+        let mut items = self.items.borrow_mut();
+        let first = std::mem::replace(&mut items.counted, self.unapplied.len());
+        self.unapplied.range(first..).for_each(|(_, cost)| items.add(cost));
+        items
+    }
+
+    fn release(&mut self, cost: Cost, is_counted: bool, total: &mut Promised) {
+        self.promised.remove(&cost);
+        total.remove(&cost);
+        if is_counted {
+            self.items.get_mut().remove(cost);
         }
     }
 }
@@ -101,13 +132,14 @@ impl Ledger {
 
     /// The largest item that the key may get from what is promised.
     pub fn coming_item(&self, range: RangeId, key: &Key) -> RowSize {
-        self.accounts.get(&range).and_then(|account| account.items.get(key)).map(|it| it.0).unwrap_or_default()
+        self.accounts.get(&range).and_then(|account| Some(account.items().largest.get(key)?.0)).unwrap_or_default()
     }
 
     /// The same for all keys in a span, in no order.
-    pub fn coming_items(&self, range: RangeId, span: &Span) -> impl Iterator<Item = (&Key, RowSize)> {
-        let items = self.accounts.get(&range).into_iter().flat_map(|account| &account.items);
-        items.filter(|(key, _)| span.contains(key)).map(|(key, (size, _))| (key, *size))
+    pub fn coming_items(&self, range: RangeId, span: &Span) -> Vec<(Key, RowSize)> {
+        let items = self.accounts.get(&range).map(Account::items);
+        let within = items.iter().flat_map(|items| &items.largest).filter(|(key, _)| span.contains(key));
+        within.map(|(key, (size, _))| (key.clone(), *size)).collect()
     }
 
     pub fn has_prepared(&self, range: RangeId, batch: BatchId) -> bool {
@@ -135,10 +167,6 @@ impl Ledger {
         let account = self.accounts.entry(range).or_default();
         account.promised.add(&cost);
         self.total.add(&cost);
-        for (key, size) in cost.items.iter() {
-            let (largest, count) = account.items.entry(key.clone()).or_default();
-            (*largest, *count) = (largest.or_larger(*size), *count + 1);
-        }
         account.unapplied.push_back((LogIndex::MAX, cost));
     }
 
@@ -151,13 +179,22 @@ impl Ledger {
                 let resolved = account.held.iter_mut().filter(|(_, held)| held.prepares == cost.resolves);
                 resolved.for_each(|(until, _)| *until = now + HELD_AFTER_RESOLUTION);
             }
-            match cost.prepares {
-                Some(_) => account.held.push((now + HELD_FOR, cost)),
-                None => account.release(cost, &mut self.total),
+            let items = account.items.get_mut();
+            let is_counted = items.counted > 0;
+            items.counted -= usize::from(is_counted);
+            if cost.prepares.is_none() {
+                account.release(cost, is_counted, &mut self.total);
+                continue;
             }
+            if !is_counted {
+                items.add(&cost);
+            }
+            account.held.push((now + HELD_FOR, cost));
         }
         if !has_intents {
-            std::mem::take(&mut account.held).into_iter().for_each(|(_, cost)| account.release(cost, &mut self.total));
+            std::mem::take(&mut account.held)
+                .into_iter()
+                .for_each(|(_, cost)| account.release(cost, true, &mut self.total));
         }
     }
 
@@ -169,7 +206,7 @@ impl Ledger {
         self.advances.retain(|_, (_, until)| now < *until);
         self.accounts.retain(|_, account| {
             for (_, cost) in Vec::from_iter(account.held.extract_if(.., |(until, _)| *until <= now)) {
-                account.release(cost, &mut self.total);
+                account.release(cost, true, &mut self.total);
             }
             !(account.unapplied.is_empty() && account.held.is_empty())
         });
@@ -179,6 +216,24 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_item_is_coming_from_its_promise_until_its_release_whenever_anyone_asks() {
+        let (range, now, key) = (RangeId(2), Moment::default(), |number: u64| Key::from_raw(&number.to_be_bytes()));
+        for asks_at in 0..5 {
+            let mut ledger = Ledger::default();
+            for step in 1..5 {
+                let items = (key(step), RowSize { row_bytes: step, disk_bytes: 0 }).into();
+                let prepares = (step == 2).then_some(BatchId(Default::default()));
+                ledger.promise(range, Cost { items, prepares, ..Cost::default() });
+                ledger.settle(range, [step - 1, step].map(LogIndex), true, now);
+                assert!(step != asks_at || ledger.coming_item(range, &key(step)).row_bytes == step);
+            }
+            assert_eq!([1, 2, 3, 4].map(|it| ledger.coming_item(range, &key(it)).row_bytes), [0, 2, 0, 4]);
+            ledger.forget(range);
+            assert!(ledger.coming_items(range, &Span::all()).is_empty());
+        }
+    }
 
     #[test]
     fn the_room_of_a_prepared_batch_stays_promised_until_it_is_resolved() {

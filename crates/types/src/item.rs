@@ -64,6 +64,9 @@ pub struct Value {
     #[serde(skip)]
     #[cbor(skip)]
     hash: Option<BlobHash>,
+    #[serde(skip)]
+    #[cbor(skip)]
+    looks_compressible: Option<bool>,
 }
 
 impl PartialEq for Value {
@@ -81,6 +84,7 @@ impl Value {
             digest: None,
             compressed: None,
             hash: None,
+            looks_compressible: None,
         }
     }
 
@@ -102,6 +106,15 @@ impl Value {
     /// For the thread that has the bytes in its cache, to spare another reading them.
     pub fn take_digest(&mut self) {
         self.digest = self.digest().try_into().ok();
+    }
+
+    /// What a sample has shown, if a thread that had the bytes in its cache has taken one.
+    pub fn sampled(&self) -> Option<bool> {
+        self.looks_compressible
+    }
+
+    pub fn set_sampled(&mut self, looks_compressible: bool) {
+        self.looks_compressible = Some(looks_compressible);
     }
 
     /// `blob` must have been decoded, and have given these bytes. It may then be stored with no further check.

@@ -114,6 +114,9 @@ impl Call {
         {
             value.take_digest();
         }
+        if let Request::Write(Write { change: Change::Put { value, .. }, .. }) = &mut request {
+            value.set_sampled(oncekv_codec::looks_compressible(value.bytes()));
+        }
         let (id, answer) = inbox.call(arrival, request);
         Self { id, answer, watched: departure.map(|departure| (departure, inbox.clone())) }
     }

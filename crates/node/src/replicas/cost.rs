@@ -338,7 +338,7 @@ impl<'a> Sum<'a> {
             self.cost.row_bytes += deletion_bytes(key, keep.map(|_| size));
             if keep.is_some() { self.mark(key) } else { Ok(()) }
         };
-        store.ledger().coming_items(range, found).try_for_each(|(key, size)| delete(key, size))?;
+        store.ledger().coming_items(range, found).iter().try_for_each(|(key, size)| delete(key, *size))?;
         for row in history::skipping(store.view(), found) {
             let (key, record) = row?;
             record.iter().try_for_each(|record| delete(&key, RowSize::of(&record.item, &settings.storage)))?;
