@@ -59,6 +59,16 @@ The price of a tail is that S3 gives no CRC64NVME for it. The client's checksum 
 
 We first sent a key's next four saves whole after one refusal. A client that saves a key twice at once refuses itself, so that sent 2,000 bytes a save, and waiting for a second refusal 1,570.
 
+## An overload must not make saves dearer
+
+On twelve machines, at 40,000 saves a second in an open loop, the first version collapsed after one node had been slow for a few seconds, and stayed so. `PATCH` recovered in 15 s. Three things made a slow save send more:
+
+| What | Now |
+|---|---|
+| A save that overlapped the key's last had no base. It went compressed, raced that one, and the refusal counted as a rival's | It waits its turn (`client/lines.rs`) |
+| One refusal of any kind paused all codings for a minute | Sixteen in a row pause them for 10 s |
+| A fold gave up its read of the base after 100 ms, or beside 64 others | It waits a second |
+
 ## Saves in a batch
 
 A batch stages each value under a hidden key, which had no base. Now the staged key shares the blobs of the key that the value is for, as a staged copy does. The key takes it only while it still has those blobs, or a dropped base could

@@ -40,7 +40,10 @@ const MISS: u32 = 8;
 const MOST_SHORTAGE: u32 = 32 * MISS;
 const PACKS_FOR: Duration = Duration::from_secs(600);
 
-pub(crate) struct Bases(Mutex<State>);
+pub(crate) struct Bases {
+    state: Mutex<State>,
+    most_bytes: usize,
+}
 
 struct State {
     entries: LruCache<Box<str>, Entry>,
@@ -48,7 +51,6 @@ struct State {
     evicted: LruCache<u64, ()>,
     held_bytes: usize,
     room_bytes: usize,
-    most_bytes: usize,
     /// Saves of values that don't compress, since one last went as edits.
     tries: u32,
     shortage: u32,
@@ -94,20 +96,24 @@ impl Kept {
 
 impl Bases {
     pub fn new(most_bytes: usize) -> Self {
-        Self(Mutex::new(State {
+        let state = State {
             entries: LruCache::unbounded(),
             evicted: LruCache::sparse(EVICTED_KEYS),
             held_bytes: 0,
             room_bytes: FIRST_BYTES.min(most_bytes),
-            most_bytes,
             tries: 0,
             shortage: 0,
             packs_until: None,
-        }))
+        };
+        Self { state: Mutex::new(state), most_bytes }
+    }
+
+    pub fn keeps_any(&self) -> bool {
+        self.most_bytes > 0
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("nothing panics under this lock")
+        self.state.lock().expect("nothing panics under this lock")
     }
 
     /// For a write to the key, which makes it stale whether or not that succeeds. Also says whether to keep text compressed.
@@ -143,7 +149,7 @@ impl Bases {
 
     pub fn note_edits(&self, size_bytes: usize, is_text: bool) {
         let mut state = self.state();
-        state.room_bytes = state.most_bytes.min(state.room_bytes + GROWTH * size_bytes);
+        state.room_bytes = self.most_bytes.min(state.room_bytes + GROWTH * size_bytes);
         state.shortage = state.shortage.saturating_sub(1);
         state.tries = if is_text { state.tries } else { 0 };
     }
@@ -172,7 +178,7 @@ impl Bases {
         while state.held_bytes > state.room_bytes {
             let (key, oldest) = state.entries.pop_lru().expect("an empty cache has room");
             state.held_bytes -= weight(&key, &oldest);
-            if state.room_bytes == state.most_bytes {
+            if state.room_bytes == self.most_bytes {
                 state.evicted.push(checksum(key.as_bytes()), ());
             }
             gone.push((key, oldest));

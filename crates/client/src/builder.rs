@@ -133,6 +133,7 @@ impl Builder {
             slow_uploads,
             codings: crate::shorter::Codings::new(self.sends_whole_values),
             bases: crate::bases::Bases::new(if self.sends_whole_values { 0 } else { self.cache_bytes }),
+            lines: Default::default(),
             sent_bytes: 0.into(),
         })))
     }

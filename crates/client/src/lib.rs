@@ -65,6 +65,7 @@ mod formats;
 mod health;
 mod identity;
 mod lanes;
+mod lines;
 mod lookups;
 mod payload;
 mod plain;

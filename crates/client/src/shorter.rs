@@ -26,8 +26,9 @@ use std::{
 
 /// Work on a longer value would hold up the runtime's other tasks.
 const INLINE_BYTES: usize = 256 << 10;
-/// Puts go as they are for this long, once one has passed only so.
-const PAUSE_S: u64 = 60;
+/// Puts go as they are for this long, once so many in a row have passed only so. One alone may have met a passing trouble.
+const PAUSE_S: u64 = 10;
+const REFUSALS_BEFORE_PAUSE: u64 = 16;
 /// A put with any other header is a restore's.
 const PLAIN_HEADERS: [&str; 6] = [ATTRIBUTES, CONTENT_TYPE, EXPIRES, IDEMPOTENCY_KEY, "if-match", "if-none-match"];
 
@@ -35,6 +36,7 @@ const PLAIN_HEADERS: [&str; 6] = [ATTRIBUTES, CONTENT_TYPE, EXPIRES, IDEMPOTENCY
 pub(crate) struct Codings {
     takes_edits: AtomicBool,
     takes_zstd: AtomicBool,
+    refusals: AtomicU64,
     began: Instant,
     /// Counted from then.
     paused_until_s: AtomicU64,
@@ -53,7 +55,13 @@ pub(crate) struct Shorter {
 impl Codings {
     pub fn new(sends_whole_values: bool) -> Self {
         let paused_until_s = if sends_whole_values { u64::MAX } else { 0 }.into();
-        Self { takes_edits: false.into(), takes_zstd: false.into(), began: Instant::now(), paused_until_s }
+        Self {
+            takes_edits: false.into(),
+            takes_zstd: false.into(),
+            refusals: 0.into(),
+            began: Instant::now(),
+            paused_until_s,
+        }
     }
 
     pub fn note_answer(&self, headers: &HeaderMap) {
@@ -69,22 +77,36 @@ impl Codings {
         self.takes_zstd.load(Relaxed) && self.began.elapsed().as_secs() >= self.paused_until_s.load(Relaxed)
     }
 
-    fn pause(&self) {
-        self.takes_zstd.store(false, Relaxed);
-        self.paused_until_s.store(self.began.elapsed().as_secs() + PAUSE_S, Relaxed);
+    /// For a put that had a coding, and has succeeded with it or without.
+    fn note_put(&self, was_refused: bool) {
+        if !was_refused {
+            self.refusals.fetch_update(Relaxed, Relaxed, |refusals| (refusals > 0).then_some(0)).ok();
+        } else if self.refusals.fetch_add(1, Relaxed) + 1 >= REFUSALS_BEFORE_PAUSE {
+            self.refusals.store(0, Relaxed);
+            self.takes_zstd.store(false, Relaxed);
+            self.paused_until_s.store(self.began.elapsed().as_secs() + PAUSE_S, Relaxed);
+        }
     }
 }
 
 impl Transport {
     /// As [`Transport::fetch`], for any write.
     pub async fn write(self: &Arc<Self>, mut call: Call) -> Result<Response<Bytes>, Error> {
+        let (value, is_offered, began) = (call.plain_value(), self.codings.are_offered(), Instant::now());
+        let takes_edits = is_offered && self.codings.takes_edits.load(Relaxed) && self.bases.keeps_any();
+        let _turn = match call.key.as_deref().zip(value.as_ref()).filter(|_| takes_edits) {
+            Some((key, value)) => {
+                self.lines.join(key, value, self.deadline.unwrap_or(self.timeout).min(self.timeout) / 2).await
+            }
+            None => None,
+        };
+        call.waited = began.elapsed();
         let (taken, packs) = call.key.as_deref().map(|key| self.bases.take(key)).unwrap_or_default();
-        let Some(value) = call.plain_value() else { return self.fetch(&call).await };
+        let Some(value) = value else { return self.fetch(&call).await };
         let (rivalry, size_bytes, is_text) =
             (taken.as_ref().map_or(0, Entry::rivalry), value.len(), looks_compressible(&value));
-        let is_offered = self.codings.are_offered();
         let base = match taken {
-            Some(Entry::Base { version, kept, .. }) if is_offered && self.codings.takes_edits.load(Relaxed) => {
+            Some(Entry::Base { version, kept, .. }) if takes_edits => {
                 call.may_replace(version).then_some((version, kept))
             }
             _ => None,
@@ -99,11 +121,9 @@ impl Transport {
             Shorter { first: call.coded(coded), is_edits, second: OnceLock::new(), is_refused: false.into() }.into()
         });
         let response = self.fetch(&call).await?;
+        call.shorter.iter().for_each(|shorter| self.codings.note_put(shorter.is_refused.load(Relaxed)));
         let sent = match call.shorter.as_deref() {
-            Some(shorter) if shorter.is_refused.load(Relaxed) => {
-                self.codings.pause();
-                Sent::Value
-            }
+            Some(shorter) if shorter.is_refused.load(Relaxed) => Sent::Value,
             Some(shorter) if shorter.second.get().is_some() => Sent::ValueAfterAll,
             Some(Shorter { is_edits: true, .. }) => Sent::Edits,
             _ => Sent::Value,

@@ -77,6 +77,7 @@ pub(crate) struct Transport {
     pub slow_uploads: Arc<()>,
     pub codings: crate::shorter::Codings,
     pub bases: crate::bases::Bases,
+    pub lines: crate::lines::Lines,
     pub sent_bytes: std::sync::atomic::AtomicU64,
     /// A node has been named as missing.
     pub named: Notify,
@@ -97,6 +98,8 @@ pub(crate) struct Call {
     pub is_keyed_unasked: bool,
     /// How long the node is asked to hold its answer back.
     pub wait: Duration,
+    /// For a put: how much of its time has gone on waiting for the key's earlier saves.
+    pub waited: Duration,
     /// For a put: what is sent in its place, until a node refuses that.
     pub shorter: Option<Box<crate::shorter::Shorter>>,
 }
@@ -113,6 +116,7 @@ impl Call {
             via: None,
             wait: Duration::ZERO,
             is_keyed_unasked: false,
+            waited: Duration::ZERO,
             shorter: None,
         }
     }
@@ -211,7 +215,7 @@ impl Transport {
         let may_have_twin = AtomicBool::new(false);
         let trying = self.keep_trying(call, doubt, &may_have_twin, finish);
         let answer = match self.deadline {
-            Some(deadline) => timeout(deadline, trying).await,
+            Some(deadline) => timeout(deadline.saturating_sub(call.waited), trying).await,
             None => Ok(trying.await),
         };
         let fail = if doubt.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
@@ -226,7 +230,7 @@ impl Transport {
         may_have_twin: &AtomicBool,
         finish: impl Fn(Response<Answer>, Url) -> F,
     ) -> Result<T, Error> {
-        let (began, mut pause) = (Instant::now(), Duration::from_millis(4));
+        let (began, mut pause) = (Instant::now() - call.waited, Duration::from_millis(4));
         let (mut last_problem, mut brief, mut keeps_brief, whole) = (None, None, false, call);
         loop {
             let call = whole.to_send();

@@ -34,7 +34,7 @@ pub use frames::FRAME_BYTES;
 use oncekv_types::{Base, Blob, Fingerprint, Form, Item, Sketch, Value};
 pub use packed::Packed;
 pub use sample::looks_compressible;
-pub use sent::{compress_to_send, edits_to_send, expand_sent};
+pub use sent::{compress_to_send, edits_to_send, expand_sent, resembles};
 pub use sketch::{Comparison, LEAST_SKETCHED_BYTES, sketch};
 
 /// What to store for a value.

@@ -38,7 +38,7 @@ pub fn edits_to_send(old: &[u8], new: &[u8]) -> Option<Bytes> {
 }
 
 /// Whether half of some stretches of the shorter value are in the longer, about where edits would have moved them.
-fn resembles(one: &[u8], other: &[u8]) -> bool {
+pub fn resembles(one: &[u8], other: &[u8]) -> bool {
     let (short, long) = if one.len() <= other.len() { (one, other) } else { (other, one) };
     let slack_bytes = 1024 + short.len() / 16;
     let is_found = |probe: &usize| {

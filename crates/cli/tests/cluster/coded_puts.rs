@@ -8,7 +8,10 @@ use crate::{
 use oncekv_client::{Builder, Client, Error};
 use oncekv_types::{checksum, hash_bytes};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 const SIZE_BYTES: u64 = 40_000;
 
@@ -71,6 +74,16 @@ async fn a_save_travels_as_its_edits_and_does_all_that_a_put_does() {
 }
 
 #[tokio::test]
+async fn saves_of_one_key_that_overlap_all_travel_as_edits() {
+    let cluster = Cluster::start("--nodes 1");
+    let (client, mut draft) = (connect(Client::builder(&cluster.endpoint())).await, text(1));
+    client.put("k", draft.clone()).await.unwrap();
+    let saves = Vec::from_iter((0..5).map(|number| client.put("k", edit(&mut draft, number)).into_future()));
+    assert!(sent_by(&client, futures_util::future::try_join_all(saves)).await < 5 * 1000);
+    assert!(cluster.node(1).get(&kv("k")).body == draft);
+}
+
+#[tokio::test]
 async fn drafts_that_fit_the_cache_only_compressed_still_travel_as_edits() {
     let cluster = Cluster::start("--nodes 1");
     let client = connect(Client::builder(&cluster.endpoint()).cache_bytes(8 * SIZE_BYTES as usize)).await;
@@ -110,9 +123,23 @@ async fn a_save_applies_once_whichever_forms_its_attempts_have() {
         true => Verdict::Answer(415, "unknown coding".into()),
         false => Verdict::Pass,
     });
-    client.put("other", draft.clone()).await.unwrap();
-    assert!(sent_by(&client, client.put("other", edit(&mut draft, 3))).await > SIZE_BYTES);
+    assert!(sent_by(&client, client.put("other", draft.clone())).await > SIZE_BYTES);
+    assert!(sent_by(&client, client.put("other", edit(&mut draft, 3))).await < 1000);
     assert!(node.get(&kv("other")).body == draft);
+
+    // It goes on refusing, and the client stops trying.
+    let puts = Arc::new(AtomicU32::new(0));
+    let counted = puts.clone();
+    relay.set(move |line| {
+        match line.starts_with("PUT") && matches!(counted.fetch_add(1, Relaxed), count @ ..32 if count % 2 == 0) {
+            true => Verdict::Answer(415, "unknown coding".into()),
+            false => Verdict::Pass,
+        }
+    });
+    for number in 0..17 {
+        assert!(sent_by(&client, client.put("other", edit(&mut draft, number))).await > SIZE_BYTES);
+    }
+    assert_eq!(puts.load(Relaxed), 33);
 }
 
 #[tokio::test]

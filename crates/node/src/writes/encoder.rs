@@ -28,6 +28,8 @@ use std::{pin::pin, sync::Arc, time::Duration};
 const RECORD_PATIENCE: Duration = Duration::from_millis(100);
 /// Nor does it wait longer for a base that was just written to reach the last member.
 const SPREAD_PATIENCE: Duration = Duration::from_millis(30);
+/// Giving up has the client send the value, which costs a node that is only busy more than the wait does.
+const FOLD_PATIENCE: Duration = Duration::from_secs(1);
 /// A longer search for a sketch's marks leaves the loop.
 const QUICK_SEARCH_BYTES: usize = 16 << 10;
 
@@ -380,15 +382,10 @@ impl Encoder {
         Ok(values.and_then(|mut values| values.pop()?).map(|blob| BaseBlob { found: found(blob), was_cached: false }))
     }
 
-    /// For a put that can do without these blobs. `None` if any is damaged, or the disk is slow to give them.
+    /// For a put that can do without these blobs. `None` if any is damaged, or the disk is very slow to give them.
     pub async fn read_soon(&self, blobs: Vec<Located>) -> Option<Vec<Value>> {
-        let (bytes, write) =
-            (blobs.iter().map(|it| u64::from(it.fingerprint.size_bytes)).sum(), self.cx.env(|env| env.unique()));
-        let read = self.state.with(|state| state.base_reads.begin(write, bytes, self.cx.now(), false))?;
         let reading = self.cx.env(|env| env.store.read(blobs));
-        let values = self.patiently(read.patience, self.cx.values(reading)).await;
-        self.state.with(|state| state.base_reads.end(read));
-        values?.into_iter().collect()
+        self.patiently(FOLD_PATIENCE, self.cx.values(reading)).await?.into_iter().collect()
     }
 
     /// A follower can only guess, and its leader checks.
