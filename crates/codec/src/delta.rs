@@ -99,7 +99,7 @@ impl<'a> Finder<'a> {
 }
 
 /// The stretches of the base that are in none of the pieces.
-fn unused<'a>(base: &'a [u8], mut pieces: Vec<Range<usize>>) -> Vec<&'a [u8]> {
+fn unused(base: &[u8], mut pieces: Vec<Range<usize>>) -> Vec<&[u8]> {
     pieces.sort_unstable_by_key(|piece| piece.start);
     pieces.push(base.len()..base.len());
     let (mut gaps, mut end) = (Vec::with_capacity(pieces.len()), 0);
