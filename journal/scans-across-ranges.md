@@ -80,7 +80,7 @@ A call that was lost with its connection also ended a scan, though every snapsho
 
 A scan of 17 ranges took 16 round trips: one to find the leaders, one to open, two to confirm, and one for each stretch on another node.
 
-- **Stretches are asked side by side.** Nobody knows their sizes, so each gets twice an equal share of the page. One that had more is asked again, and one that doesn't fit is dropped.
+- **Stretches are asked side by side.** Nobody knows their sizes, so each gets four times an equal share of the page. With twice, 16 ranges took 6 to 9 round trips. One that had more is asked again, and one that doesn't fit is dropped.
   To ask each for a whole page would read up to 32 pages for one. A later page asks ahead only once its first stretch has ended, so a long scan pays nearly nothing.
 - **A first try leaves out the round that finds the leaders,** if the routes name them all and each has been timed before. A wrong guess costs one hold, which lapses as ever.
 - **Not built:** reading beside the confirmation would save one more. But a part shows a committed batch only once it is confirmed.

@@ -16,9 +16,9 @@ use tokio_util::task::AbortOnDropHandle;
 const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
 /// The guess for a page with values is this share of the spare memory: 4 MiB on an idle node.
 const VALUES_SHARE: usize = 16;
-/// Most folders are small, so a scan's first page of keys gets little: 256 KiB on an idle node. A listing is read again
+/// Most folders are small, so a scan's first page of keys gets little: 512 KiB on an idle node. A listing is read again
 /// if it does not fit, so it gets 1 MiB. Under load both get less, but still more than a small get.
-const FIRST_KEYS_SHARE: usize = 256;
+const FIRST_KEYS_SHARE: usize = 128;
 const LISTING_SHARE: usize = 64;
 const LEAST_KEYS_BYTES: usize = 128 << 10;
 /// The most that a listing asks for. A thousand long keys with all their attributes fit, unless those are very many.

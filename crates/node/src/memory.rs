@@ -56,10 +56,12 @@ pub enum Line {
     Batches,
     /// The rows that those batches copy or move in place.
     Rows,
+    /// Answers that a page has asked for ahead of their turn, whoever asked.
+    ReadAhead,
 }
 
 impl Line {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::SmallGets,
         Self::LargeGets,
         Self::Excerpts,
@@ -70,6 +72,7 @@ impl Line {
         Self::Edits,
         Self::Batches,
         Self::Rows,
+        Self::ReadAhead,
     ];
 
     pub fn of_get(bytes: u64) -> Self {
@@ -81,7 +84,7 @@ impl Line {
         match self {
             // Enough to keep a fast disk busy, and a second's work for a very slow one.
             Self::ScannedValues => 8 * MIB,
-            Self::SmallGets | Self::Excerpts => 16 * MIB,
+            Self::SmallGets | Self::Excerpts | Self::ReadAhead => 16 * MIB,
             Self::LargeGets | Self::Listings | Self::Edits | Self::Batches | Self::Rows => 32 * MIB,
             Self::Pages => 48 * MIB,
             // All that two nodes' front ends let through by default.
@@ -138,7 +141,10 @@ impl Memory {
     /// `None` if it would have to wait.
     pub fn try_take(&self, need: Need) -> Option<Reservation<'_>> {
         if need.caller == self.own_id
-            && !matches!(need.line, Line::ScannedValues | Line::Excerpts | Line::Edits | Line::Batches | Line::Rows)
+            && !matches!(
+                need.line,
+                Line::ScannedValues | Line::Excerpts | Line::Edits | Line::Batches | Line::Rows | Line::ReadAhead
+            )
         {
             return Some(self.reservation(Need { bytes: 0, ..need }));
         }

@@ -4,7 +4,10 @@
 //! those answers that turn out to fit. A page of values ends with its first stretch that has any, and so asks one at a time.
 
 use super::{Scans, memory_bytes};
-use crate::task::{FIND_WITHIN, Served, survive};
+use crate::{
+    memory::{Line, Need},
+    task::{FIND_WITHIN, Served, survive},
+};
 use futures_channel::oneshot::{self, Receiver};
 use oncekv_types::{Cursor, Error, Folders, Key, NodeId, Page, PageSize, Scan, ScanEntry, Span, Unique};
 use oncekv_wire::{Op, Reply};
@@ -12,8 +15,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// A page that has met only empty stretches is sent after this many.
 const STRETCHES_PER_PAGE: usize = 64;
-/// Stretches differ in size, so each is asked for so many times an equal share of the entries.
-const SHARES_EACH: u32 = 2;
+const MOST_AHEAD: usize = 32;
+/// Stretches differ in size, so each is asked for so many times an equal share of the page.
+const SHARES_EACH: u32 = 4;
 
 /// The answers that are on their way, by the first key of their stretch.
 type Ahead = BTreeMap<Key, Receiver<Reply>>;
@@ -23,7 +27,7 @@ impl Scans {
         let (mut entries, patience) = (Vec::new(), if is_first { Duration::ZERO } else { FIND_WITHIN });
         let (whole, versions) = self.use_scan(cursor.scan, |open| (open.scan.span.clone(), open.scan.versions))?;
         let mut from = cursor.next.clone().max(whole.start);
-        let (mut listed_bytes, mut ahead) = (0, None::<Ahead>);
+        let (mut listed_bytes, mut ahead, mut reservation) = (0, Ahead::new(), None);
         for visited in 0.. {
             let located = self.use_scan(cursor.scan, |open| open.cut.locate(&from))?;
             let Some((_, _, end)) = located.filter(|_| from < whole.end) else {
@@ -36,10 +40,15 @@ impl Scans {
             }
             let size = PageSize { entries: room, ..size };
             // A later page mostly lies within the stretch in which the last one ended.
-            if ahead.is_none() && !size.values && (is_first || visited > 0) {
-                ahead = Some(self.read_ahead(cursor.scan, end.clone(), size, is_first)?);
+            if ahead.is_empty() && !size.values && (is_first || visited > 0) && end < whole.end {
+                let (caller, bytes) = (self.cx.env(|env| env.id), u64::from(SHARES_EACH) * size.listed_bytes());
+                reservation =
+                    reservation.or_else(|| self.memory.try_take(Need { line: Line::ReadAhead, caller, bytes }));
+                if reservation.is_some() {
+                    ahead = self.read_ahead(cursor.scan, end.clone(), size, is_first)?;
+                }
             }
-            let early = match ahead.as_mut().and_then(|ahead| ahead.remove(&from)) {
+            let early = match ahead.remove(&from) {
                 Some(answer) => answer.await.ok(),
                 None => None,
             };
@@ -69,11 +78,11 @@ impl Scans {
         Ok(Page { entries, cursor: Some(Cursor { next: from, ..cursor }), point: None })
     }
 
-    /// Asks the stretches from this key on. Together, their answers take no more memory than a page.
+    /// Asks the stretches from this key on. Together, their answers take no more memory than [`SHARES_EACH`] pages.
     fn read_ahead(&self, scan: Unique, mut from: Key, size: PageSize, is_first: bool) -> Served<Ahead> {
         let least_bytes = PageSize { room_bytes: 0, ..size }.listed_bytes();
-        let mut starts = Vec::new();
-        while (starts.len() as u64) < size.listed_bytes() / least_bytes
+        let (all_bytes, mut starts) = (u64::from(SHARES_EACH) * size.listed_bytes(), Vec::new());
+        while starts.len() < MOST_AHEAD.min((all_bytes / least_bytes) as usize)
             && let Some((_, _, end)) = self.call_for(scan, &from, size, is_first)?
         {
             starts.push(std::mem::replace(&mut from, end));
@@ -81,7 +90,7 @@ impl Scans {
         let (count, mut ahead) = (starts.len() as u32, Ahead::new());
         for start in starts {
             let entries = size.entries.min((SHARES_EACH * size.entries).div_ceil(count));
-            let share = PageSize { entries, room_bytes: size.listed_bytes() as u32 / count, ..size };
+            let share = PageSize { entries, room_bytes: size.room_bytes.min(all_bytes as u32 / count), ..size };
             let (node, op, _) = self.call_for(scan, &start, share, is_first)?.expect("it was just found");
             let ((tell, answer), router) = (oneshot::channel(), self.router.clone());
             self.cx.spawn(async move {
