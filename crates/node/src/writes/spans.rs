@@ -28,7 +28,7 @@ use std::{
     time::Duration,
 };
 
-/// Times the usual keys of a step, on a node with no other clients. Each key holds up every replica's loop for some microseconds,
+/// Times the usual keys of a step, on a node with no other clients. Beside those it has half. Each key holds up every replica's loop for some microseconds,
 /// and each step waits for a commit.
 const STEP_KEYS_FACTOR: usize = 8;
 /// For the rows that one step writes, as they are in memory.
@@ -214,8 +214,10 @@ async fn await_limits(cx: &Cx, start: &Key) -> Served<Limits> {
         let allowed = cx.with(|replicas, env| {
             let range = replicas.owner(start).ok_or_else(|| env.elsewhere(start))?.range();
             let (short, storage) = (env.short_index_in(range), env.settings.storage.clone());
-            let is_shared = env.store.has_traffic();
-            let keys = env.settings.step_keys * if short.is_some() || is_shared { 1 } else { STEP_KEYS_FACTOR };
+            let keys = match env.store.has_traffic() {
+                true => env.settings.step_keys.div_ceil(2),
+                false => env.settings.step_keys * if short.is_some() { 1 } else { STEP_KEYS_FACTOR },
+            };
             // The rest is for what is written until the step is proposed.
             let row_bytes = (env.spare_row_bytes(range) / 2).min(STEP_MEMORY_BYTES).max(env.least_step_bytes());
             let marker_bytes = env.spare_growth_bytes(range) / 2;
