@@ -268,6 +268,10 @@ impl Core {
         let awaited = match env.store.on_done(env.now.moment, job, done)? {
             Some(Finished::Read(values)) => self.services.feeds.with(|feeds| feeds.on_read(job, values)),
             Some(Finished::Repaired | Finished::Worked) => Some(Vec::new()),
+            Some(Finished::WrittenAhead) => {
+                env.waiters.on_news();
+                None
+            }
             None => None,
         };
         awaited.into_iter().for_each(|values| env.waiters.on_job(job, values));

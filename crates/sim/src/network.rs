@@ -169,6 +169,7 @@ impl Cluster {
         let delicate = match &message {
             Message::PassOn { .. } => Some("node: a call passed on"),
             Message::Call { op: Op::Fate(sought), .. } if sought.commit.is_some() => Some("range: commit unsynced"),
+            Message::Call { op: Op::WriteAhead { .. }, .. } => Some("disk: a blob ahead of its entry"),
             Message::Call { op: Op::Freeze { .. }, .. } => Some("range: asked to freeze"),
             Message::Call { op: Op::OpenSource { range, since: Some(basis), .. }, .. } if basis.range != *range => {
                 Some("range: copy, after a missed split")

@@ -115,6 +115,8 @@ impl Shape {
         storage.cold_after = ms(dice.pick(&[0, 1000]));
         storage.batch_bytes = dice.pick(&[16, 48, 1024]) * KIB;
         storage.annex_above_bytes = dice.pick(&[0, 200, 4 * KIB]);
+        // From a draw that there is anyway, so that each seed keeps its others.
+        storage.least_piece_bytes = if storage.annex_above_bytes == 200 { 256 * KIB } else { 4 * KIB };
         settings.range_max_bytes = dice.pick(&[32, 64, 64, 512]) * KIB;
         settings.base_cache_bytes = dice.pick(&[0, 16, 1024]) * KIB;
         settings.range_max_keys = dice.pick(&[10, 1000, 1000]);

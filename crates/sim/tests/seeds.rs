@@ -18,6 +18,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "range: a voter suspended",
         "range: commit unsynced",
         "range: copy of the changed keys only",
+        "disk: a blob ahead of its entry",
         "disk: checkpoint",
         "disk: header beside its blobs",
         "disk: punch",

@@ -2,7 +2,10 @@
 
 use crate::disk::{DriveNumber, FileId, Job, JobId, Output, Run, SegmentId, Work};
 use itertools::Itertools;
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 /// What a sync of blocks that were never written costs besides: it commits the file system's own journal.
 const COMMIT_OPERATIONS: u64 = 2;
@@ -11,6 +14,8 @@ const COMMIT_OPERATIONS: u64 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
     Batch(u64),
+    /// Of a blob that is written ahead of its entry.
+    Piece,
     /// Notes how far the log has been synced.
     Mark,
     /// Reads the last block of a segment that is to become an annex.
@@ -95,6 +100,10 @@ pub struct Jobs {
     running: BTreeMap<JobId, (Task, Written, u64)>,
     running_bytes: u64,
     unsent: Vec<(JobId, Job)>,
+    /// While it is set, work in the background writes two of these or more one at a time.
+    pub piece_bytes: Option<u64>,
+    /// The pieces that have yet to be sent, each under its job's id.
+    pieces: BTreeMap<JobId, VecDeque<Vec<Run>>>,
     started: u64,
     written: Written,
     started_operations: u64,
@@ -117,8 +126,21 @@ impl Jobs {
         let id = JobId(self.started);
         self.running_bytes += writes.bytes;
         self.running.insert(id, (task, writes, self.running_bytes));
-        self.unsent.push((id, job));
+        let is_background = matches!(task, Task::Repair | Task::WriteFor(_) | Task::Resize);
+        match (job, self.piece_bytes.filter(|&piece_bytes| is_background && writes.bytes / 2 >= piece_bytes)) {
+            (Job::Write(runs), Some(piece_bytes)) => {
+                self.pieces.insert(id, crate::pieces::cut(runs, piece_bytes));
+                self.send_next_piece(id);
+            }
+            (job, _) => self.unsent.push((id, job)),
+        }
         id
+    }
+
+    /// For a job whose last piece has ended well. Returns whether it had another, and so goes on.
+    pub fn send_next_piece(&mut self, job: JobId) -> bool {
+        let next = self.pieces.get_mut(&job).and_then(VecDeque::pop_front);
+        next.map(|runs| self.unsent.push((job, Job::Write(runs)))).is_some()
     }
 
     /// For a job that writes nothing, and can't begin yet. It counts as running. [`Jobs::send`] must follow.
@@ -171,6 +193,11 @@ impl Jobs {
         self.running[&job].2
     }
 
+    /// What a job that is still running writes itself.
+    pub fn own_bytes(&self, job: JobId) -> u64 {
+        self.running[&job].1.bytes
+    }
+
     /// Runs the closure off the loop.
     pub fn work<T: Send + 'static>(
         &mut self,
@@ -187,6 +214,7 @@ impl Jobs {
 
     pub fn finish(&mut self, job: JobId) -> Task {
         let (task, writes, _) = self.running.remove(&job).unwrap_or_else(|| panic!("{job:?} ended twice"));
+        self.pieces.remove(&job);
         self.running_bytes -= writes.bytes;
         self.written.bytes += writes.bytes;
         self.written.operations += writes.operations;

@@ -43,6 +43,7 @@ pub mod log;
 mod lookahead;
 mod model;
 mod owners;
+mod pieces;
 mod read;
 mod rewrite;
 mod room;

@@ -20,6 +20,8 @@ pub struct Settings {
     pub max_segment_bytes: u64,
     /// A batch of the log ends with the value that brings it to this size.
     pub batch_bytes: u64,
+    /// Beside small saves, a blob of two pieces or more is written one piece at a time. A fast disk gets larger ones.
+    pub least_piece_bytes: u64,
     /// A longer header may lie beside its blobs. A shorter one would leave a hole that is hardly worth a write.
     pub annex_above_bytes: u64,
     /// The most that waits for a fast disk. Less does for a slow one.
@@ -98,6 +100,7 @@ impl Settings {
             min_segment_bytes: share(256, MIB, 4 * MIB),
             max_segment_bytes: share(64, 4 * MIB, 256 * MIB),
             batch_bytes: 4 * MIB,
+            least_piece_bytes: 256 * KIB,
             annex_above_bytes: BLOCK_BYTES,
             backlog_bytes: 8 * MIB,
             checkpoint_dead_bytes: share(48, MIB, if roomy { 2 * GIB } else { 256 * MIB }),
@@ -131,6 +134,10 @@ impl Settings {
                 rest: Duration::from_secs(1),
             },
         }
+    }
+
+    pub fn is_large(&self, blob_bytes: u64) -> bool {
+        blob_bytes >= 2 * self.least_piece_bytes
     }
 
     /// The most room that a blob needs.

@@ -60,6 +60,16 @@ pub enum Op {
         #[n(2)]
         value: Value,
     },
+    /// Format 7. `Done` once the callee has the blob on its disk, and keeps it for an entry that is about to be proposed.
+    #[n(158)]
+    WriteAhead {
+        #[n(0)]
+        version: Version,
+        #[n(1)]
+        blob: Value,
+        #[n(2)]
+        sent: oncekv_types::ClusterTime,
+    },
     /// Always refused, with the routes that the callee knows.
     #[n(2)]
     Locate(#[n(0)] Key),

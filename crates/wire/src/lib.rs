@@ -378,7 +378,7 @@ macro_rules! values {
                 }
                 _ => Vec::new(),
             },
-            Message::Call { op: Op::Encode { value, .. }, .. } => vec![value],
+            Message::Call { op: Op::Encode { value, .. } | Op::WriteAhead { blob: value, .. }, .. } => vec![value],
             Message::Call { op: Op::Prepare { prepare, .. }, .. }
             | Message::PassOn { op: Op::Prepare { prepare, .. }, .. } => {
                 prepare.section.values.$iter().map(|NewValue { value, .. }| value).collect()

@@ -50,6 +50,10 @@ impl StoreHandle {
         self.0.tick(now, unix_ms, tidy)
     }
 
+    pub fn write_ahead(&mut self, version: Version, value: &Value, age: std::time::Duration) -> Room {
+        self.0.write_ahead(version, value, age)
+    }
+
     pub fn set_rationed(&mut self, is_rationed: bool) {
         self.0.set_rationed(is_rationed);
     }

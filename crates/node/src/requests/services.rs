@@ -32,7 +32,7 @@ pub struct Services {
     pub memory: Arc<Memory>,
     pub hot: Hot,
     pub inbox: Arc<Shared<Inbox>>,
-    pub feeds: Shared<Feeds>,
+    pub feeds: Arc<Shared<Feeds>>,
     pub repair: Arc<ValueRepair>,
     pub catch_up: Arc<CatchUp>,
     pub fills: Arc<Fills>,
@@ -59,14 +59,15 @@ impl Services {
         let catch_up = Arc::new(CatchUp::new(cx.clone(), repair.clone()));
         let memory = Arc::new(Memory::new(cx.clone()));
         let fills = Arc::new(Fills::new(cx.clone(), repair.clone()));
-        let leader = Arc::new(Leader::new(cx.clone(), router.clone(), repair.clone(), memory.clone()));
+        let feeds = Arc::<Shared<Feeds>>::default();
+        let leader = Arc::new(Leader::new(cx.clone(), router.clone(), repair.clone(), memory.clone(), feeds.clone()));
         let forwarder = Arc::new(Forwarder::new(cx.clone(), router.clone(), leader.clone(), inbox.clone()));
         let parts = Arc::new(Parts::new(cx.clone(), repair.clone(), memory.clone()));
         let metrics =
             Arc::new(Metrics::new(cx.clone(), catch_up.clone(), fills.clone(), repair.clone(), parts.clone()));
         let checks = Arc::new(Checks::new(cx.clone()));
         Self {
-            feeds: Shared::default(),
+            feeds,
             hot: Hot::default(),
             unmarked: Default::default(),
             forcing: Forcing::new(cx.clone(), repair.clone()),
@@ -122,6 +123,9 @@ impl Services {
                 let encoded = Box::pin(self.leader.encoder.encode_ahead(&key, version, value)).await?;
                 let Encoded { blob, form } = encoded.ok_or(Fail::Refused(Refusal::NeedsValue))?;
                 Ok(Reply::Encoded { blob, form })
+            }
+            Op::WriteAhead { version, blob, sent } => {
+                Box::pin(crate::writes::bursts::write_ahead(&self.cx, version, blob, sent)).await.map(|()| DONE)
             }
             Op::Prepare { prepare, .. } => Box::pin(self.leader.prepare(from, *prepare)).await,
             Op::Secure(staged) => Box::pin(batches::borrow::secure(&self.cx, staged)).await.map(|()| DONE),

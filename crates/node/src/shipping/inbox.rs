@@ -56,7 +56,7 @@ impl Inbox {
                 message = joined;
             }
             if let Body::Append { after, commit, entries } = &mut message.body {
-                self.kept.restore(entries);
+                self.kept.restore(entries, &env.store);
                 let committed = commit.entries_since(after.index).unwrap_or(0);
                 if !fit(&mut env.store, entries, committed) {
                     self.messages.push_front((from, message));

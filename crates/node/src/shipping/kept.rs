@@ -1,8 +1,11 @@
 //! Values that this node forwarded to a leader that it also follows. The entry then comes back without them.
 //!
+//! So does one whose blob has been written ahead.
+//!
 //! Nothing depends on one still being here: without it the entry is not taken, and is sent again in full.
 
 use oncekv_replication::Proposal;
+use oncekv_storage::Store;
 use oncekv_types::{Moment, Value, Version};
 use oncekv_wire::Entry;
 use std::{collections::BTreeMap, time::Duration};
@@ -32,10 +35,14 @@ impl Kept {
     }
 
     /// Puts the values back into their entries, and cuts the entries short at the first that it can't.
-    pub fn restore(&mut self, entries: &mut Vec<Entry>) {
+    pub fn restore(&mut self, entries: &mut Vec<Entry>, store: &Store) {
         let first_lost = entries.iter_mut().position(|entry| {
             std::mem::take(&mut entry.kept) && {
-                entry.value = Proposal::decode(&entry.command).and_then(|proposal| self.take(proposal.id));
+                let put = Proposal::decode(&entry.command);
+                entry.value = put.and_then(|put| {
+                    let forwarded = self.take(put.id);
+                    store.ahead(put.id).cloned().or(forwarded)
+                });
                 entry.value.is_none()
             }
         });

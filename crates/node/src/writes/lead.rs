@@ -2,6 +2,7 @@
 
 use super::{
     admission::{Admission, Ready},
+    bursts::Bursts,
     editor::{Asked, Editor},
     encoder::Encoder,
     permits::Permits,
@@ -19,6 +20,7 @@ use crate::{
     replicas::{Fate, Replicas, history},
     routing::Router,
     scheduler::{Caller, Tenant, WAIT_AT_MOST, Waiter},
+    shipping::Feeds,
     task::{Fail, Served, Shared},
 };
 use futures_channel::oneshot;
@@ -65,6 +67,7 @@ pub struct Leader {
     pub(super) barred: Shared<std::collections::BTreeMap<oncekv_types::Unique, oncekv_types::Span>>,
     pub running: super::batches::Running,
     pub(super) editor: Editor,
+    bursts: Bursts,
     pub turns: Turns,
     pub(super) last_staged: super::stage::LastStaged,
     pub installs: super::install::Installs,
@@ -73,10 +76,17 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(cx: Cx, router: Arc<Router>, repair: Arc<ValueRepair>, memory: Arc<Memory>) -> Self {
+    pub fn new(
+        cx: Cx,
+        router: Arc<Router>,
+        repair: Arc<ValueRepair>,
+        memory: Arc<Memory>,
+        feeds: Arc<Shared<Feeds>>,
+    ) -> Self {
         let encoder = Arc::new(Encoder::new(cx.clone()));
         let editor = Editor::new(cx.clone(), encoder.clone(), repair, memory.clone());
         Self {
+            bursts: Bursts::new(cx.clone(), feeds),
             cx,
             router,
             encoder,
@@ -220,6 +230,12 @@ impl Leader {
             // A restore's erasure has a `keep`.
             searched.leaves_tombstone = command.keep.is_none();
             command.searched = Some(searched.into());
+        }
+        // Bulk work has a pace of its own.
+        if let Some(blob) = write.blob.as_ref().filter(|_| !write.waiter.caller.is_bulk)
+            && let Some(wait) = self.bursts.take_turn(range, blob)
+        {
+            Box::pin(self.bursts.prepare(wait, range, version, blob.clone())).await?;
         }
         self.submit(write).await
     }

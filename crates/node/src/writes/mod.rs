@@ -7,6 +7,7 @@ mod admission;
 mod ahead;
 mod bases;
 pub mod batches;
+pub mod bursts;
 pub mod copies;
 mod editor;
 mod encoder;

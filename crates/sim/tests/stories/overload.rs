@@ -305,6 +305,52 @@ fn a_node_whose_disk_has_stalled_leads_again_though_a_fixed_crowd_saturates_the_
 }
 
 #[test]
+fn writes_do_not_wait_for_a_node_that_works_off_an_outage() {
+    let mut shape = Shape::default();
+    shape.settings.range_max_keys = 50;
+    tell(shape, |cluster| {
+        cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(DISK_BYTES_PER_S)));
+        let crowd = &mut Crowd { rate: CAPACITY * 6 / 10, node: Some(0), ..Crowd::default() };
+        run(cluster, secs(15), &mut [crowd]);
+        cluster.isolate(2, Cut::Drop);
+        run(cluster, secs(6), &mut [crowd]);
+        let began = cluster.now;
+        cluster.heal_network();
+        run(cluster, secs(8), &mut [crowd]);
+        let late = crowd.sent_since(began).filter(|attempt| attempt.took > ms(80)).count();
+        assert!(late <= crowd.sent_since(began).count() / 100, "{late} were late");
+    });
+}
+
+#[test]
+fn a_burst_of_large_puts_holds_up_no_small_one_and_is_written_once() {
+    const FILE_BYTES: usize = 2_000_000;
+    tell(Shape::default(), |cluster| {
+        cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(50 << 20)));
+        let small = &mut Crowd { rate: 100, value_bytes: Some(10_000), ..Crowd::default() };
+        run(cluster, secs(3), &mut [small]);
+        let [leader, ..] = members(cluster, "file0");
+        run(cluster, secs(1), &mut [small]);
+        let began = cluster.now;
+        let written =
+            |cluster: &Cluster| cluster.nodes().map(|it| cluster.metrics(it).disk.written_bytes_total).sum::<u64>();
+        let (before, files) = (written(cluster), Vec::from_iter((0..10).map(|it| format!("file{it}"))));
+        let puts = Vec::from_iter(files.iter().map(|key| {
+            let write = cluster.write(key, Some(FILE_BYTES));
+            cluster.submit(leader, Request::Write(write))
+        }));
+        run(cluster, secs(1), &mut [small]);
+        small.assert_served_since(began, ms(25));
+        assert!(written(cluster) - before < 3 * 12 * FILE_BYTES as u64);
+        let stored = Vec::from_iter(puts.into_iter().map(|put| version(cluster.answer(put).cloned().unwrap())));
+        cluster.nodes().for_each(|node| cluster.cut_power(node));
+        cluster.end_faults();
+        cluster.wait_until_healthy();
+        files.iter().zip(stored).for_each(|(key, stored)| assert_eq!(version(cluster.get(0, key)), stored));
+    });
+}
+
+#[test]
 fn no_write_is_begun_for_a_caller_that_has_left_or_whose_timeout_has_passed() {
     let leaves = Urgency { leaves_after: Some(ms(300)), ..Urgency::default() };
     for urgency in [leaves, Urgency { timeout: Some(ms(300)), ..Urgency::default() }] {

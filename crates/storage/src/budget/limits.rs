@@ -154,6 +154,10 @@ impl Limits {
         many && self.recent.bytes < LONG_WRITE_BYTES * self.recent.operations
     }
 
+    pub fn quickest_batch(&self) -> Duration {
+        self.promptness.quickest.unwrap_or_default()
+    }
+
     pub fn lacks_bytes(&self) -> bool {
         self.recent.bytes >= NEARLY_ALL * self.most.bytes.max(1.0)
     }

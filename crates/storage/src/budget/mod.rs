@@ -13,9 +13,12 @@
 //! | The index | While the disk is known to stall: twice its own average, and at least an eighth of the disk |
 //! | The scrub | Its set pace. Beside clients, a sixteenth of their traffic, between its least pace and that |
 //!
+//! Beside small saves, a [`large`] blob is written in pieces, and a burst of them is spaced.
+//!
 //! Operations are not shared out. While the disk is short of them, the log keeps to a [`pace`], and [`thrift`] has it
 //! spend fewer.
 
+mod large;
 mod limits;
 mod pace;
 mod priming;
@@ -27,6 +30,7 @@ mod virtual_queue;
 mod window;
 
 use crate::{Settings, jobs::Written};
+use large::Large;
 use limits::Limits;
 use oncekv_types::Moment;
 use pace::Pace;
@@ -57,6 +61,8 @@ const COPIES_RATION: Duration = Duration::from_millis(30);
 const RATIONED_SPACING: Duration = Duration::from_millis(20);
 /// A slow disk is busy with less than the settings call idle: with one part in so many of what it is known to do.
 const IDLE_SHARE: u64 = 8;
+/// A saturated disk's log has a backlog at least this often.
+const BACKLOG_COUNTS_FOR: Duration = Duration::from_secs(1);
 const TICK_S: f64 = 0.1;
 
 /// Those who wait their turn.
@@ -123,6 +129,9 @@ pub struct Budget {
     /// What clients save; and that with their reads, and with copies.
     saves: Rate,
     traffic: Rate,
+    /// The saves that are not [large](Settings::is_large).
+    small_saves: Rate,
+    large: Large,
     busy_at: Moment,
     limits: Limits,
     window: Window,
@@ -133,6 +142,7 @@ pub struct Budget {
     duty: Duty,
     is_rationed: bool,
     is_backlogged: bool,
+    saturated_until: Moment,
     shares: [Share; 5],
     copies_under_way: u32,
     /// The part of a hastened share that copies get. It falls while the log is backlogged, since saves that copies hold up
@@ -153,6 +163,8 @@ impl Budget {
             ticked_at: now,
             saves: Rate::default(),
             traffic: Rate::default(),
+            small_saves: Rate::default(),
+            large: Large::default(),
             busy_at: now,
             window: Window::default(),
             virtual_queue: VirtualQueue::default(),
@@ -162,6 +174,7 @@ impl Budget {
             duty: Duty::default(),
             is_rationed: false,
             is_backlogged: false,
+            saturated_until: now,
             shares: Default::default(),
             copies_under_way: 0,
             haste_part: 1.0,
@@ -173,6 +186,7 @@ impl Budget {
 
     pub fn on_save(&mut self, bytes: u64) {
         self.saves.since_tick += bytes;
+        self.small_saves.since_tick += if self.settings.is_large(bytes) { 0 } else { bytes };
         self.on_traffic(bytes);
     }
 
@@ -199,9 +213,35 @@ impl Budget {
         self.virtual_queue.on_done(now, load_bytes, excess);
     }
 
+    /// How long the device took over a batch or a piece of this size.
+    pub fn time_write(&mut self, bytes: u64, took: Duration) {
+        self.large.on_write(bytes, took.saturating_sub(self.limits.quickest_batch()), &self.settings);
+    }
+
+    pub fn piece_bytes(&self) -> u64 {
+        self.large.piece_bytes(&self.settings)
+    }
+
+    /// Whether large writes should keep out of their way. On a saturated disk they wait anyway.
+    pub fn spares_small_saves(&self) -> bool {
+        let is_saturated = self.ticked_at < self.saturated_until || self.limits.is_at_a_limit();
+        // A piece's worth a second, or few would ever meet a large write.
+        self.small_saves.per_s >= self.settings.least_piece_bytes && !is_saturated
+    }
+
+    /// How long after a large blob the next of its burst should begin.
+    pub fn burst_spacing(&self, bytes: u64) -> Option<Duration> {
+        let shown = self.limits.has_stalled_lately().then(|| self.limits.bytes_per_s() as u64);
+        let lasting = self.virtual_queue.bytes_per_s().into_iter().chain(shown).max();
+        self.spares_small_saves().then(|| self.large.spacing(bytes, lasting, self.small_saves.per_s))
+    }
+
     /// Writes of `bytes_total` have been begun since the start.
     pub fn on_flush(&mut self, now: Moment, bytes_total: u64, is_backlogged: bool) {
         self.is_backlogged = is_backlogged;
+        if is_backlogged {
+            self.saturated_until = now + BACKLOG_COUNTS_FOR;
+        }
         self.virtual_queue.fill(now, bytes_total);
     }
 
@@ -252,6 +292,7 @@ impl Budget {
         let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).max(Duration::from_millis(1));
         self.saves.tick(elapsed);
         self.traffic.tick(elapsed);
+        self.small_saves.tick(elapsed);
         self.priming.tick(elapsed);
         self.limits.tick(elapsed, written);
         self.virtual_queue.tick(now, written.bytes, self.is_backlogged);

@@ -29,12 +29,15 @@ impl Log {
         &mut self,
         number: u64,
         riders: Vec<Note>,
-        queued: Vec<Queued>,
+        mut queued: Vec<Queued>,
         space: &mut Space,
         jobs: &mut Jobs,
     ) -> Laid {
         let blobs = Vec::from_iter(queued.iter().filter_map(|queued| queued.unplaced.clone()));
-        let seeds = header::seeds(&blobs);
+        let hashed = Vec::from_iter(queued.iter().filter_map(|queued| queued.blob().cloned()));
+        let rest = queued.iter_mut().flat_map(|queued| &mut queued.begun).flat_map(|begun| begun.take_runs(u64::MAX));
+        let rest = Vec::from_iter(rest);
+        let seeds = header::seeds(&hashed);
         let notes = riders.iter().chain(queued.iter().map(Queued::note));
         let wanted = self.header_beside(&blobs, notes, header::seeds_bytes(&seeds), space);
         let granted = wanted.filter(|&bytes| space.next_in_one_piece(bytes).is_some_and(|id| self.annexes.has(id)));
@@ -47,7 +50,7 @@ impl Log {
         // The blobs keep the file from being removed while a replay would look for it.
         let to_name = wanted.filter(|_| granted.is_none()).map(|_| of_blobs[0][0].segment);
         let annex = to_name.and_then(|id| self.annexes.name(id, space.segments()[id].size, jobs));
-        let blobs_hash = (!blobs.is_empty()).then_some(header::NO_HASH_YET);
+        let blobs_hash = (!hashed.is_empty()).then_some(header::NO_HASH_YET);
         let (synced, checkpoint) = (self.journal.synced().batch, Some(self.journal.checkpoint()));
         let batch = Batch { number, synced, notes, annex, blobs_hash, checkpoint, seeds };
 
@@ -63,6 +66,7 @@ impl Log {
             Bytes::from(bytes)
         });
         let mut runs = space::runs(padded.iter().chain(blobs.iter().map(Value::bytes)).zip(&extents));
+        runs.extend(rest);
         let segment_bytes = runs.iter().map(|run| run.region.len_bytes).sum::<u64>();
         let taken_bytes = granted.map_or(0, u64::from);
         self.annexes.on_header(taken_bytes);
@@ -73,9 +77,9 @@ impl Log {
         let size = BatchSize { blob_bytes: segment_bytes - taken_bytes, segment_bytes, header_bytes };
         let header = padded.filter(|_| fits).map_or(encoded, |padded| padded.slice(..header_bytes as usize));
         let (bytes_after_hash, salt) = (batch.bytes_after_hash(), self.journal.salt());
-        let job = match blobs.is_empty() {
+        let job = match hashed.is_empty() {
             true => Job::Write(runs),
-            false => Job::HashAndWrite(Box::new(Unhashed { runs, header, bytes_after_hash, salt, blobs })),
+            false => Job::HashAndWrite(Box::new(Unhashed { runs, header, bytes_after_hash, salt, blobs: hashed })),
         };
         Laid { batch, job, size, header: taken }
     }

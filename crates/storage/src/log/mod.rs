@@ -6,6 +6,7 @@
 //!
 //! Batches count as synced strictly in order, so after a crash the log is a prefix of what was appended.
 
+mod ahead;
 mod annexes;
 mod groups;
 mod journal;
@@ -32,6 +33,7 @@ use crate::{
     read::Reads,
     space::Space,
 };
+pub(crate) use ahead::Ahead;
 use annexes::Annexes;
 use bytes::Bytes;
 pub(crate) use groups::Groups;
@@ -76,6 +78,7 @@ pub(crate) struct Log {
     journal: Journal,
     annexes: Annexes,
     queue: Queue,
+    pub ahead: Ahead,
     /// Applied indexes, which ride along with the next batch.
     applied: BTreeMap<RangeId, LogIndex>,
     in_flight: VecDeque<InFlight>,
@@ -98,6 +101,7 @@ impl Log {
             groups,
             journal,
             annexes: Annexes::default(),
+            ahead: Ahead::default(),
             applied: BTreeMap::new(),
             in_flight: VecDeque::new(),
             void_through: BTreeMap::new(),
@@ -151,7 +155,8 @@ impl Log {
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         let writing = self.in_flight.iter().flat_map(|batch| &batch.notes).flat_map(Note::extents);
         let headers = self.in_flight.iter().filter_map(|batch| batch.header);
-        writing.copied().chain(headers).chain(self.groups.held_extents())
+        let ahead = self.ahead.extents().chain(self.queue.extents());
+        writing.copied().chain(headers).chain(ahead).chain(self.groups.held_extents())
     }
 
     pub fn append_ballot(&mut self, range: RangeId, ballot: Bytes) -> Lsn {
@@ -159,7 +164,8 @@ impl Log {
     }
 
     pub fn append_entry(&mut self, range: RangeId, entry: NewEntry) -> Lsn {
-        self.queue.push_entry(range, entry)
+        let begun = entry.value.as_ref().and_then(|(version, value)| self.ahead.take(*version, value));
+        self.queue.push_entry(range, entry, begun)
     }
 
     pub fn take_entry(&mut self, range: RangeId, index: LogIndex) -> Place {
@@ -230,7 +236,7 @@ impl Log {
         mut look_ahead: impl FnMut(&[&Key], &mut Jobs, Task) -> u8,
     ) {
         while self.next_batch_at(budget).is_some_and(|at| at <= now) {
-            if index_is_behind || self.journal.is_full() {
+            if index_is_behind || self.journal.is_full() || self.ahead.holds_up_log() {
                 self.blocked_since.get_or_insert(now);
                 break;
             }

@@ -1,10 +1,11 @@
 //! Records that have been appended, and are in no batch yet.
 
+use super::ahead::Begun;
 use crate::{
     Settings,
     disk::BLOCK_BYTES,
     format::header,
-    model::{Entry, Note, Place, Placed},
+    model::{Entry, Extent, Note, Place, Placed},
 };
 use bytes::Bytes;
 use oncekv_types::{Few, Key, LogIndex, Lsn, Position, RangeId, Value, Version};
@@ -27,11 +28,18 @@ pub struct Queued {
     pub keys: Few<Key>,
     /// A blob that still needs its blocks.
     pub unplaced: Option<Value>,
+    /// One that has them already.
+    pub begun: Option<Box<Begun>>,
 }
 
 impl Queued {
     pub fn note(&self) -> &Note {
         &self.note
+    }
+
+    /// Its blob, if that lies in blocks.
+    pub fn blob(&self) -> Option<&Value> {
+        self.unplaced.as_ref().or(self.begun.as_ref().map(|begun| &begun.value))
     }
 
     fn disk_bytes(&self) -> u64 {
@@ -78,15 +86,22 @@ impl Queue {
         self.saved_bytes_total
     }
 
-    pub fn push_ballot(&mut self, range: RangeId, ballot: Bytes) -> Lsn {
-        self.push(Queued { note: Note::Ballot { range, ballot }, keys: Few::default(), unplaced: None })
+    /// Those of the blobs that were begun ahead of their entries.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.records.iter().flat_map(|queued| queued.note.extents()).copied()
     }
 
-    pub fn push_entry(&mut self, range: RangeId, NewEntry { position, commit, command, keys, value }: NewEntry) -> Lsn {
+    pub fn push_ballot(&mut self, range: RangeId, ballot: Bytes) -> Lsn {
+        self.push(Queued { note: Note::Ballot { range, ballot }, keys: Few::default(), unplaced: None, begun: None })
+    }
+
+    pub fn push_entry(&mut self, range: RangeId, entry: NewEntry, begun: Option<Begun>) -> Lsn {
+        let NewEntry { position, commit, command, keys, value } = entry;
         let mut unplaced = None;
         let value = value.map(|(version, value)| {
             self.saved_bytes_total += value.size_bytes();
             let place = match self.settings.bytes_on_disk(value.fingerprint()) {
+                _ if let Some(begun) = &begun => begun.place.clone(),
                 0 => Place::inline(value.bytes().clone()),
                 _ => {
                     unplaced = Some(value.clone());
@@ -99,6 +114,7 @@ impl Queue {
             note: Note::Entry { range, commit, entry: Entry { position, command, value } },
             keys,
             unplaced,
+            begun: begun.map(Box::new),
         })
     }
 
@@ -116,8 +132,9 @@ impl Queue {
             let fits = value_bytes < self.settings.batch_bytes;
             value_bytes += queued.disk_bytes();
             // At worst, each block is an extent of its own.
-            header_bytes += header::most_bytes(&queued.note) + queued.disk_bytes() / BLOCK_BYTES * header::EXTENT_BYTES;
-            header_bytes += if queued.unplaced.is_some() { header::SEED_BYTES } else { 0 };
+            let extents = queued.disk_bytes() / BLOCK_BYTES + queued.note.extents().len() as u64;
+            header_bytes += header::most_bytes(&queued.note) + extents * header::EXTENT_BYTES;
+            header_bytes += if queued.blob().is_some() { header::SEED_BYTES } else { 0 };
             fits && header_bytes < most_header_bytes
         });
         let batch = Vec::from_iter(self.records.drain(..fitting.count().max(1)));

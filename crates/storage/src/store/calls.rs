@@ -40,6 +40,41 @@ impl Store {
         self.log.append_entry(range, entry)
     }
 
+    /// See [`crate::budget::Budget::burst_spacing`].
+    pub fn burst_spacing(&self, blob_bytes: u64) -> Option<std::time::Duration> {
+        self.budget.burst_spacing(blob_bytes).filter(|_| self.settings.is_large(blob_bytes))
+    }
+
+    /// Whether a batch with this blob would hold up the next ones for longer than two pieces do.
+    pub fn is_worth_pieces(&self, blob_bytes: u64) -> bool {
+        blob_bytes / 2 >= self.budget.piece_bytes()
+    }
+
+    /// Begins to write the blob of an entry that may be appended within a few seconds, and keeps it in memory. It never
+    /// does without room to spare, or if an erasure has begun since the blob was sent, at most `age` ago.
+    pub fn write_ahead(&mut self, version: Version, value: &Value, age: std::time::Duration) -> Room {
+        let bytes = self.bytes_on_disk(value.fingerprint());
+        let has_memory = self.log.ahead.bytes() + bytes <= 3 * self.settings.backlog_bytes;
+        let has_room = self.put_room_bytes() >= 4 * bytes as i64 && bytes > 0;
+        let is_wanted = self.log.ahead.value(version).is_none() && !self.erasure.has_run_within(self.now, age);
+        let room =
+            if has_memory && has_room && is_wanted && !self.is_mending() { self.room(bytes) } else { Room::Never };
+        if room == Room::Now {
+            let (mut places, _) = self.space.allocate(&[value.bytes()], Target::Holes);
+            self.log.ahead.push(self.now, version, value.clone(), places.remove(0));
+        }
+        room
+    }
+
+    pub fn is_writing_ahead(&self, version: Version) -> bool {
+        self.log.ahead.is_writing(version)
+    }
+
+    /// A blob that it has begun to write, and whose entry has not come.
+    pub fn ahead(&self, version: Version) -> Option<&Value> {
+        self.log.ahead.value(version)
+    }
+
     /// Every record up to this one is durable.
     pub fn synced(&self) -> Lsn {
         self.log.synced()

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | In a block that a live blob shares | That blob moves |
 //! | In extents that a pin, the last checkpoint or a read still holds | The pin breaks; the others are waited for |
+//! | In a blob that was written ahead, and whose entry has not come | It is given up |
 //! | In free blocks | They are punched out |
 //! | On a drive | They are zeroed, or their file is removed. It fails unless every drive is up |
 //! | In the journal | All that replay doesn't need is overwritten |
@@ -88,6 +89,7 @@ pub(super) struct Erasure {
     after: JobId,
     resume_at: Moment,
     progress_at: Moment,
+    began_at: Option<Moment>,
     failure: Option<String>,
 }
 
@@ -102,12 +104,17 @@ impl Erasure {
             after: JobId(0),
             resume_at: at,
             progress_at: at,
+            began_at: None,
             failure: None,
         }
     }
 
     pub fn is_under_way(&self) -> bool {
         !matches!(self.stage, Stage::Ended)
+    }
+
+    pub fn has_run_within(&self, now: Moment, time: Duration) -> bool {
+        self.is_under_way() || self.began_at.is_some_and(|at| now - at <= time)
     }
 
     /// If so no batch may begin, as its header could go where the zeros are going.
@@ -128,7 +135,9 @@ impl Store {
     /// None may be under way. Every entry that was appended before the last of those blobs died must have been taken.
     pub fn start_erasing(&mut self, scope: Scope) {
         assert!(!self.erasure.is_under_way(), "two erasures at once");
-        self.erasure = Erasure { stage: Stage::Begun, scope, progress_at: self.now, ..Erasure::new() };
+        self.erasure =
+            Erasure { stage: Stage::Begun, scope, progress_at: self.now, began_at: Some(self.now), ..Erasure::new() };
+        self.log.ahead.expire_all(self.now);
         self.cold.mover.forget_what_was_read(self.now);
         self.await_all_jobs();
     }

@@ -48,6 +48,8 @@ pub enum Finished {
     /// `None` for each blob that is absent or damaged here.
     Read(Vec<Option<Value>>),
     Repaired,
+    /// A blob has been [written ahead](Store::write_ahead).
+    WrittenAhead,
     Worked,
 }
 
@@ -110,6 +112,7 @@ impl Store {
         }
         self.index.renew_filter(&mut self.jobs);
         self.budget.tick(now, self.written());
+        self.jobs.piece_bytes = self.budget.spares_small_saves().then(|| self.budget.piece_bytes());
         self.read_line.tick(now);
         self.space.tick(self.disk.usage(), self.budget.thrift());
         self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
@@ -139,6 +142,8 @@ impl Store {
         let look_ahead =
             |keys: &[&_], jobs: &mut _, task| self.lookahead.start(&self.index, index_bytes, keys, jobs, task);
         self.log.start_batches(now, is_behind, &mut self.budget, &mut self.space, &mut self.jobs, look_ahead);
+        self.log.ahead.drop_expired(now, &mut self.garbage);
+        self.log.ahead.start_piece(self.budget.piece_bytes(), &mut self.jobs);
         self.mark.flush(now, &self.log, &mut self.jobs);
         self.repoint_copies()?;
         self.unshare_lone()?;
@@ -191,7 +196,10 @@ impl Store {
     }
 
     fn finish(&mut self, job: JobId, done: Done) -> Result<Option<Finished>> {
-        let load_bytes = self.jobs.load_bytes(job);
+        if matches!(done, Done::Ok | Done::Written { .. }) && self.jobs.send_next_piece(job) {
+            return Ok(None);
+        }
+        let (load_bytes, own_bytes) = (self.jobs.load_bytes(job), self.jobs.own_bytes(job));
         self.read_line.on_done(self.now, job);
         let task = self.jobs.finish(job);
         match task {
@@ -229,9 +237,17 @@ impl Store {
             Task::Batch(number) => {
                 if let Done::Written { took } = done {
                     self.budget.on_write(self.now, load_bytes, took);
+                    self.budget.time_write(own_bytes, took);
                 }
                 done.into_result().and_then(|()| self.lookahead.on_job(job, &mut self.index))?;
                 self.finish_batch(number)?;
+            }
+            Task::Piece => {
+                if let Done::Written { took } = done {
+                    self.budget.time_write(own_bytes, took);
+                }
+                done.into_result()?;
+                return Ok(self.log.ahead.on_piece().then_some(Finished::WrittenAhead));
             }
             Task::Search(chore) => done.into_result().and_then(|()| self.read_for(chore))?,
             Task::Repair => return self.finish_repair(job, done).map(|()| Some(Finished::Repaired)),

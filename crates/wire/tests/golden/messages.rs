@@ -165,6 +165,7 @@ fn calls() {
         Op::Whereabouts(crate::moves::destination()),
         Op::MovesInto { span: span(), first: crate::moves::name() },
         Op::Encode { key: key(), version: UNIQUE, value: value() },
+        Op::WriteAhead { version: UNIQUE, blob: value(), sent: oncekv_types::ClusterTime(5) },
     ]);
     insta::assert_snapshot!(golden);
 }

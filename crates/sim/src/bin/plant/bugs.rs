@@ -6,7 +6,11 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 85] = [
+pub const BUGS: [Bug; 86] = [
+    Bug {
+        name: "batch-leaves-out-the-rest-of-a-blob",
+        edit: ("crates/storage/src/log/layout.rs", "runs.extend(rest);", "drop(rest);"),
+    },
     Bug {
         name: "unsynced-leader-counts-itself",
         edit: (
