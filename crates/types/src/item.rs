@@ -10,7 +10,23 @@ pub const MAX_VALUE_BYTES: usize = 16 << 20;
 
 /// CRC-64/NVME.
 pub fn checksum(bytes: &[u8]) -> u64 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
+    wide_checksum(0, bytes).unwrap_or_else(|| crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes))
+}
+
+#[cfg(target_arch = "x86_64")]
+fn wide_checksum(earlier: u64, bytes: &[u8]) -> Option<u64> {
+    crate::wide_crc::shorten(!earlier, bytes).map(|(folded, rest)| checksum_from(0, &[&folded, rest]))
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn wide_checksum(_: u64, _: &[u8]) -> Option<u64> {
+    None
+}
+
+fn checksum_from(state: u64, parts: &[&[u8]]) -> u64 {
+    let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc64Nvme, state);
+    parts.iter().for_each(|part| digest.update(part));
+    digest.finalize()
 }
 
 /// XXH3, for long inputs: it uses the widest vectors that the processor has. Unlike a [`checksum`], it is not linear.
@@ -21,9 +37,7 @@ pub fn hash_bytes(seed: u64, bytes: &[u8]) -> u64 {
 /// The [`checksum`] of earlier bytes, which had this one, and then these. That of no bytes is 0.
 pub fn checksum_after(earlier: u64, bytes: &[u8]) -> u64 {
     // This CRC ends by inverting its state.
-    let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc64Nvme, !earlier);
-    digest.update(bytes);
-    digest.finalize()
+    wide_checksum(earlier, bytes).unwrap_or_else(|| checksum_from(!earlier, &[bytes]))
 }
 
 /// A value's length and checksum, taken where it entered the cluster.

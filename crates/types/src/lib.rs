@@ -54,6 +54,8 @@ mod tables;
 mod time;
 pub mod timeouts;
 mod versions;
+#[cfg(target_arch = "x86_64")]
+mod wide_crc;
 mod write;
 
 pub use arrival::*;
