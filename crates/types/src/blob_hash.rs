@@ -36,7 +36,8 @@ pub struct BlobHasher {
 impl BlobHasher {
     pub fn hash(self, value: &mut Value, outlook: &Outlook) {
         let is_allowed = outlook.certainty != Certainty::Unknown && outlook.format >= Format::SEVENTH;
-        if is_allowed && value.size_bytes() >= self.least_bytes {
+        // One that came compressed will be stored so.
+        if is_allowed && value.size_bytes() >= self.least_bytes && value.compressed().is_none() {
             value.set_hash(Some(BlobHash::of(self.seed, value.bytes())));
         }
     }

@@ -4,7 +4,7 @@
 
 #![expect(unsafe_code, reason = "it keeps count of which bytes are initialised, as a `Vec` does")]
 
-use crate::pool::{self, Blocks, Pool};
+use crate::{Fingerprint, Value, pool::{self, Blocks, Pool}};
 use bytes::{BufMut, Bytes, buf::UninitSlice};
 
 /// On disk, each value starts on a block of this size and is padded to whole ones, so a torn write can't reach a
@@ -68,6 +68,35 @@ impl ValueBuffer {
             }
             Memory::Pooled { .. } => Bytes::from_owner(self),
         }
+    }
+}
+
+/// A value whose checksum is taken piece by piece, while each piece is still in the processor's cache.
+pub struct ArrivingValue {
+    buffer: ValueBuffer,
+    summed: Fingerprint,
+}
+
+impl ArrivingValue {
+    pub fn with_capacity(len_bytes: usize) -> Self {
+        Self { buffer: ValueBuffer::with_capacity(len_bytes), summed: Fingerprint::default() }
+    }
+
+    /// Sums what has come, and gives where the next bytes go.
+    pub fn end(&mut self) -> &mut impl BufMut {
+        let added = &self.buffer.as_ref()[self.summed.size_bytes as usize..];
+        if !added.is_empty() {
+            self.summed = self.summed.after_append(added);
+        }
+        self.buffer.end()
+    }
+
+    pub fn finish(mut self) -> Value {
+        if self.summed.size_bytes == 0 {
+            return Value::new(self.buffer.finish());
+        }
+        self.end();
+        Value::with_fingerprint(self.summed, self.buffer.finish())
     }
 }
 

@@ -92,14 +92,11 @@ impl PartialEq for Value {
 impl Value {
     pub fn new(bytes: Bytes) -> Self {
         let size_bytes = bytes.len().try_into().expect("callers refuse values over the limit");
-        Self {
-            fingerprint: Fingerprint { size_bytes, checksum: checksum(&bytes) },
-            bytes,
-            digest: None,
-            compressed: None,
-            hash: None,
-            looks_compressible: None,
-        }
+        Self::with_fingerprint(Fingerprint { size_bytes, checksum: checksum(&bytes) }, bytes)
+    }
+
+    pub(crate) fn with_fingerprint(fingerprint: Fingerprint, bytes: Bytes) -> Self {
+        Self { fingerprint, bytes, digest: None, compressed: None, hash: None, looks_compressible: None }
     }
 
     /// `None` unless these are the bytes that the fingerprint was taken of.

@@ -74,13 +74,18 @@ impl Partial {
         &self.value_sizes
     }
 
-    pub fn finish(mut self, values: Vec<Bytes>) -> Result<Message, WireError> {
+    pub fn finish(self, values: Vec<Bytes>) -> Result<Message, WireError> {
+        self.finish_with(values.into_iter().map(Value::new).collect())
+    }
+
+    /// For values whose fingerprints have been taken as they arrived.
+    pub fn finish_with(mut self, values: Vec<Value>) -> Result<Message, WireError> {
         if values.len() != self.value_sizes.len() {
             return Err(WireError::Damaged);
         }
         let mut hashes = self.hashes.into_iter();
-        for (slot, bytes) in self.message.values_mut().into_iter().zip(values) {
-            *slot = Value::checked(bytes, slot.fingerprint()).ok_or(WireError::Damaged)?;
+        for (slot, value) in self.message.values_mut().into_iter().zip(values) {
+            *slot = Some(value).filter(|value| value.fingerprint() == slot.fingerprint()).ok_or(WireError::Damaged)?;
             slot.set_hash(hashes.next().flatten());
         }
         Ok(self.message)

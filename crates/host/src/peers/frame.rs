@@ -5,12 +5,15 @@ use super::{lending::Lending, progress::Gauge, socket::Writer};
 use crate::seal::{self, PREFIX_BYTES};
 use anyhow::{Result, ensure};
 use bytes::{BufMut, Bytes};
+use oncekv_types::{ArrivingValue, Value};
 use oncekv_wire::{MAX_HEAD_BYTES, Message, Partial};
 use std::io::{self, ErrorKind, IoSlice};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// What a lane keeps of its memory for heads.
 const KEPT_BYTES: usize = 8 << 10;
+/// A value is read in pieces that fit in a core's cache, with what they are copied from.
+const PIECE_BYTES: usize = 192 << 10;
 
 /// The head of a frame that only tries the link. It is no CBOR message, and fills a jumbo packet.
 static FILLER: [u8; 12 << 10] = [0; _];
@@ -121,9 +124,9 @@ pub async fn read_head(stream: &mut (impl AsyncBufRead + Unpin)) -> Result<Optio
 pub async fn read_values(stream: &mut (impl AsyncRead + Unpin), partial: Partial) -> Result<Message> {
     let mut values = Vec::with_capacity(partial.value_sizes().len());
     for &size in partial.value_sizes() {
-        values.push(read_bytes(stream, size).await?);
+        values.push(read_value(stream, size).await?);
     }
-    Ok(partial.finish(values)?)
+    Ok(partial.finish_with(values)?)
 }
 
 pub async fn read_sealed(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> Result<Bytes> {
@@ -131,18 +134,19 @@ pub async fn read_sealed(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize
     stream.read_exact(&mut prefix).await?;
     let len = seal::body_len(&prefix);
     ensure!(len <= max_bytes, "a message claims {len} bytes, over the limit of {max_bytes}");
-    let body = read_bytes(stream, len).await?;
+    let mut body = vec![0; len];
+    stream.read_exact(&mut body).await?;
     ensure!(seal::prefix(&body) == prefix, "a message fails its checksum");
-    Ok(body)
+    Ok(body.into())
 }
 
-async fn read_bytes(stream: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Bytes> {
-    let mut buffer = oncekv_types::ValueBuffer::with_capacity(len);
-    let mut room = buffer.end().limit(len);
-    while room.has_remaining_mut() {
-        if stream.read_buf(&mut room).await? == 0 {
-            return Err(ErrorKind::UnexpectedEof.into());
+async fn read_value(stream: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Value> {
+    let (mut value, mut left_bytes) = (ArrivingValue::with_capacity(len), len);
+    while left_bytes > 0 {
+        match stream.read_buf(&mut value.end().limit(left_bytes.min(PIECE_BYTES))).await? {
+            0 => return Err(ErrorKind::UnexpectedEof.into()),
+            read_bytes => left_bytes -= read_bytes,
         }
     }
-    Ok(buffer.finish())
+    Ok(value.finish())
 }
