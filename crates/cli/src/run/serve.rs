@@ -21,8 +21,8 @@ const DRAIN_TIME: Duration = Duration::from_secs(10);
 pub struct Options {
     #[command(flatten)]
     settings: Settings,
-    /// Threads for clients' and peers' connections. More cost CPU, and help only near 2 GB a second [default: a quarter of
-    /// the cores, from 2 to 4]
+    /// Threads for clients' and peers' connections. While large values keep them full, peers get as many again [default: a
+    /// quarter of the cores, from 2 to 4]
     #[arg(long, env = "ONCEKV_THREADS")]
     pub threads: Option<std::num::NonZero<usize>>,
 }

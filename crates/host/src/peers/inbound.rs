@@ -5,6 +5,7 @@ use super::{
     hello::{self, Card, Purpose, Refusal, Reply, Standing, Welcome},
     progress::Tally,
     reader::Reader,
+    relief::Relief,
     socket,
 };
 use crate::inbox::Inbox;
@@ -38,11 +39,13 @@ impl Peers {
     /// Dropping this closes every connection that it took.
     pub async fn listen(self: Arc<Self>, listener: Arc<TcpListener>) -> Infallible {
         let (mut connections, mut quiet_until) = (JoinSet::new(), Instant::now());
+        let mut watch_load = pin!(self.relief.watch());
         loop {
             let failure = tokio::select! {
+                never = &mut watch_load => match never {},
                 accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                     Ok((tcp, from)) => {
-                        let served = self.clone().serve(tcp);
+                        let served = self.relief.clone().run(self.clone().serve(tcp));
                         connections.spawn(async move { served.await.with_context(|| format!("from {from}")) });
                         None
                     }
@@ -94,7 +97,7 @@ impl Peers {
         let Ok(Some((lane, session, inbox))) = verdict else { return Ok(()) };
         let (peer, arriving) = (hello.from.info, &self.arriving[lane as usize]);
         let reports_early = hello.from.release.newest_format >= Format::SEVENTH;
-        let receiver = Receiver { from: peer.id(), lane, inbox: &inbox, arriving, reports_early };
+        let receiver = Receiver { from: peer.id(), lane, inbox: &inbox, arriving, reports_early, relief: &self.relief };
         let received = receiver.run(stream);
         let Some(Err(error)) = session.run_until_cancelled(received).await else {
             return Ok(());
@@ -143,6 +146,7 @@ pub struct Receiver<'a> {
     pub arriving: &'a Semaphore,
     /// The sender lends its pages, and knows an early report from a regular one.
     pub reports_early: bool,
+    pub relief: &'a Relief,
 }
 
 impl Receiver<'_> {
@@ -173,6 +177,9 @@ impl Receiver<'_> {
             };
             let weight_bytes = head.weight_bytes();
             let value_bytes: usize = head.value_sizes().iter().sum();
+            if value_bytes > 0 {
+                self.relief.note_carried(value_bytes as u64);
+            }
             let mut values = pin!(frame::read_values(&mut stream, head));
             let (message, _room) = if value_bytes <= LARGE_BYTES {
                 (values.await, None)

@@ -13,6 +13,7 @@ mod names;
 mod outbound;
 mod progress;
 mod reader;
+mod relief;
 mod socket;
 
 pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1, may_run_old_format};
@@ -69,6 +70,7 @@ pub struct Peers {
     link_failed: Notify,
     /// Room for large messages that have begun to arrive, by lane.
     arriving: [Semaphore; 3],
+    relief: Arc<relief::Relief>,
 }
 
 #[derive(Default)]
@@ -125,6 +127,7 @@ impl Peers {
             ousted: SetOnce::new(),
             link_failed: Notify::new(),
             arriving: Lane::ALL.map(|_| Semaphore::new(inbound::ARRIVING_BYTES)),
+            relief: Arc::default(),
         })
     }
 

@@ -1,6 +1,6 @@
 //! Sends messages to one peer. If any lane breaks, all are closed, what waits is dropped, and the node is told.
 
-use super::{Peers, frame::Batch, hello::Purpose, loss::Loss, progress::Gauge, socket};
+use super::{Peers, frame::Batch, hello::Purpose, loss::Loss, progress::Gauge, relief::Relief, socket};
 use crate::{inbox::Inbox, shared_task::SharedTask};
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::future::try_join_all;
@@ -149,7 +149,8 @@ impl Link {
             Outlet { queue, backlog, unflushed: None, writer }
         });
         let overflowed = Arc::new(Notify::new());
-        let task = AbortOnDropHandle::new(tokio::spawn(run(peers, to, inbox, receivers, overflowed.clone())));
+        let work = peers.relief.clone().run(run(peers, to, inbox, receivers, overflowed.clone()));
+        let task = AbortOnDropHandle::new(tokio::spawn(work));
         Self { lanes, overflowed, task }
     }
 
@@ -282,7 +283,7 @@ impl Session<'_> {
                 Some(io::ErrorKind::UnexpectedEof) => bail!("it closed the connection"),
                 _ => return Err(error),
             },
-            sent = queue.writer.run(Box::pin(send_all(next, queue.clone(), lane, gauge.clone()))) => sent?,
+            sent = queue.writer.run(Box::pin(send_all(next, queue.clone(), lane, gauge.clone(), self.peers.relief.clone()))) => sent?,
             Err(error) = self.keep_looking(socket), if is_control => return Err(error),
         }
         // To close with a report unread would reset the connection, and might lose the last messages.
@@ -325,6 +326,7 @@ async fn send_all(
     queue: Arc<Queue>,
     mut lane: socket::Writer,
     gauge: Arc<Gauge>,
+    relief: Arc<Relief>,
 ) -> io::Result<()> {
     let mut batch = Batch::default();
     while let Some((messages, mut places)) = if next.is_some() { next.take() } else { queue.next().await } {
@@ -337,6 +339,7 @@ async fn send_all(
         }
         batch.send(&mut lane, &gauge).await?;
         queue.batches.fetch_add(1, Relaxed);
+        relief.note_carried(places.bytes);
     }
     lane.shutdown().await
 }
