@@ -3,7 +3,8 @@
 
 A case is one of those of counts.py. `put@18000` runs at that rate, and `put+tls` with TLS and a revocable access key.
 A line has thousands a second, the µs of all nodes and of their loops, the p99 in ms, the largest node's MiB,
-the bytes that a node writes for each put, and those between the nodes for each. It needs `ss`.
+the bytes that a node writes for each put, and those between the nodes for each. Last come the client's µs, and the bytes
+that it sends for each put, if it says. It needs `ss`.
 """
 
 import argparse
@@ -14,6 +15,7 @@ from collections import Counter
 from pathlib import Path
 
 from counts import CASES, add_options, cluster, drive, operations_of, threads
+from rig import cpu_seconds
 
 PEER_PORT_OFFSET = 2000
 
@@ -25,13 +27,14 @@ def bytes_between_nodes(port: int) -> int:
 
 
 def measure(options: argparse.Namespace, case: str, folder: Path) -> str:
-    def mark(_client: int, is_end: bool) -> None:
+    def mark(client: int, is_end: bool) -> None:
+        client_s.append(cpu_seconds(client))
         moved.append(bytes_between_nodes(options.port))
         for pid in pids:
             for thread, cost in threads(pid).items():
                 cpu_us[thread] += cost["cpu_us"] if is_end else -cost["cpu_us"]
 
-    cpu_us, moved = Counter[str](), list[int]()
+    cpu_us, moved, client_s = Counter[str](), list[int](), list[float]()
     name, _, rate = case.removesuffix("+tls").partition("@")
     load = CASES[name].format(sessions=options.sessions, text=options.text) + f" --rate={rate}" * bool(rate)
     load += f" --load=200MB --workers={64 if name == 'megabyte' else 512} --duration={options.seconds}s"
@@ -42,7 +45,8 @@ def measure(options: argparse.Namespace, case: str, folder: Path) -> str:
     speed = f"{count / figures['seconds'] / 1000:.2f} {cpu_us.total() / count:.0f} {cpu_us['node'] / count:.0f}"
     moved_bytes = (moved[1] - moved[0]) / (figures["puts_per_s"] * figures["seconds"] or count)
     written = f"{figures['written_bytes_per_put'] or 0} {moved_bytes:.0f}"
-    return f"{speed} {p99_ms:.0f} {figures['peak_memory_bytes'] >> 20} {written}"
+    client = f"{(client_s[1] - client_s[0]) * 1e6 / count:.0f} {figures.get('sent_bytes_per_put') or 0}"
+    return f"{speed} {p99_ms:.0f} {figures['peak_memory_bytes'] >> 20} {written} {client}"
 
 
 def main() -> None:
