@@ -39,15 +39,13 @@ Single runs of 3 s on the EPYC, in puts a second.
 
 | | 0.6.0 | Now | Without one change |
 |---|---|---|---|
-| 1 MB, 64 calls, 32 cores, tmpfs | 2,420 to 2,690 | 3,270 to 3,500 | 3,010 for 3,340 with the window of 8 MiB. 3,190 with overlapping batches in one file. 3,300 without the links' threads |
+| 1 MB, 64 calls, 32 cores, tmpfs | 2,420 to 2,690 | 3,190 | An earlier build took 3,340, and 3,010 with the window of 8 MiB |
 | 150 KB with TLS, 256 calls, 32 cores, tmpfs | | 13,660 | 11,320 without the links' threads, whose work then fills four |
 | 150 KB with TLS, ten cores, in the rig | 4,160 | 5,580 | 4,650 without them |
 | 150 KB, 256 calls, three nodes on eight cores, stand-ins | 7,900; 8,950 | 10,970; 12,510 | Those are without the links' threads. With them it fell to 11,520 |
 
 So the links move only when a thread *runs* for 90% of the time. The first rule counted its waits for a core too, and caused that fall. In those runs the threads ran
 for 80 to 86% where moving hurt, and 95 to 100% where it helped. The new rule has not been timed.
-
-tmpfs takes one write to a file at a time, and copies inside it. That is why batches that overlap now go to different files, while the window is wide.
 
 One caller got 573 saves a second for 0.6.0's 604 on the EPYC, in one run. On the Xeon, by turns, it got 207 to 214 for 203, and 196 with these changes off.
 Under 1,000 callers and then values of up to 16 MB, the largest node peaked at 369 MiB, and at 445 in 0.6.0.
@@ -58,6 +56,7 @@ Under 1,000 callers and then values of up to 16 MB, the largest node peaked at 3
 |---|---|
 | jemalloc in huge pages, beside the pool | From 0.03 less to 0.03 more, in ten pairs. The kernel would also fill in pages that a node has given back |
 | Always four threads for connections on eight cores, or eight on 32 | The same rate, for 3% and 15% more CPU |
+| Overlapping batches in different files, since tmpfs takes one write to a file at a time | 3,270 to 3,500 puts of 1 MB for 3,190. Too little to change where blobs lie, and a drive would not gain. The later run's other figures include it |
 | Feeds of 16 MiB, not 4 | The leader no longer read values again for a late follower, but the rate stayed. It would hold 16 MiB for each slow peer |
 | Bodies read past hyper | Not built. Our copy is 3 to 6%, but most of that is the first write to cold memory, which the kernel would then make. It needs a second HTTP parser |
 | rustls without its buffers | Not built. It saves one warm copy of three on the way in, and adds one on the way out |

@@ -23,6 +23,8 @@ So forgetting to repay costs page faults, and nothing else.
 A report comes on the same connection, so it also acknowledges the bytes. Only a needless retransmission that still waits for the network card can
 see a page change. Its receiver has those bytes already, and drops it.
 
+The tests send over loopback, where a page that changes too soon shows. One fails if a broken lane leaves its blocks unmarked, and one if a report repays too much.
+
 ## Limits
 
 Reports came every 100 ms, which at 2 GB/s would hold 200 MB. So a receiver also reports after each 4 MiB. Those reports only repay loans: the lane's window

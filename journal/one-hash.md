@@ -23,4 +23,4 @@ A seed takes 9 bytes of a header that is padded to a block.
 ## The checks
 
 The simulator gives three puts in four a hash, each with another seed, so its power cuts meet mixed batches. Its values never share a checksum, so the story
-`torn_batches` makes them all share one.
+`torn_batches` makes them all share one. It fails if replay skips the hash of a batch with seeds, and if it takes the seeds in the wrong order.

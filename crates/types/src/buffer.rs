@@ -4,7 +4,10 @@
 
 #![expect(unsafe_code, reason = "it keeps count of which bytes are initialised, as a `Vec` does")]
 
-use crate::{Fingerprint, Value, pool::{self, Blocks, Pool}};
+use crate::{
+    Fingerprint, Value,
+    pool::{self, Blocks, Pool},
+};
 use bytes::{BufMut, Bytes, buf::UninitSlice};
 
 /// On disk, each value starts on a block of this size and is padded to whole ones, so a torn write can't reach a

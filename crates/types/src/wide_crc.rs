@@ -46,7 +46,10 @@ fn fold(state: u64, bytes: &[u8]) -> ([u8; STEP_BYTES], &[u8]) {
     for step in &steps[1..] {
         let next = load(step);
         for at in 0..sums.len() {
-            let halves = [_mm256_clmulepi64_epi128::<0x00>(sums[at], factors), _mm256_clmulepi64_epi128::<0x11>(sums[at], factors)];
+            let halves = [
+                _mm256_clmulepi64_epi128::<0x00>(sums[at], factors),
+                _mm256_clmulepi64_epi128::<0x11>(sums[at], factors),
+            ];
             sums[at] = _mm256_xor_si256(_mm256_xor_si256(halves[0], next[at]), halves[1]);
         }
     }

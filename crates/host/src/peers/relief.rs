@@ -38,7 +38,11 @@ pub struct Relief {
 }
 
 fn is_needed(was_on: bool, busy_share: f64, bytes_per_s: f64) -> bool {
-    if was_on { bytes_per_s >= HEAVY_BYTES_PER_S / 2.0 } else { bytes_per_s >= HEAVY_BYTES_PER_S && busy_share >= FULL_SHARE }
+    if was_on {
+        bytes_per_s >= HEAVY_BYTES_PER_S / 2.0
+    } else {
+        bytes_per_s >= HEAVY_BYTES_PER_S && busy_share >= FULL_SHARE
+    }
 }
 
 /// Of this thread, since it last asked. The threads take work from each other, so any stands for all.
@@ -51,10 +55,11 @@ fn busy_share() -> f64 {
 fn start_threads(count: usize) -> bool {
     let start = || Builder::new_multi_thread().worker_threads(count).thread_name("links").enable_all().build().ok();
     // It panics if the system has no thread to give.
-    THREADS.get().is_some() || std::panic::catch_unwind(start).ok().flatten().is_some_and(|threads| {
-        THREADS.set(threads).unwrap_or_else(Runtime::shutdown_background);
-        true
-    })
+    THREADS.get().is_some()
+        || std::panic::catch_unwind(start).ok().flatten().is_some_and(|threads| {
+            THREADS.set(threads).unwrap_or_else(Runtime::shutdown_background);
+            true
+        })
 }
 
 impl Relief {
@@ -92,7 +97,8 @@ impl Relief {
 
     /// Work moves only when something wakes it, so an idle link costs nothing.
     async fn run_while<F: Future + Unpin>(&self, is_on: bool, work: &mut F) -> Option<F::Output> {
-        poll_fn(|cx| if self.is_on.load(Relaxed) == is_on { work.poll_unpin(cx).map(Some) } else { Poll::Ready(None) }).await
+        poll_fn(|cx| if self.is_on.load(Relaxed) == is_on { work.poll_unpin(cx).map(Some) } else { Poll::Ready(None) })
+            .await
     }
 }
 
@@ -110,7 +116,8 @@ mod tests {
     #[tokio::test]
     async fn work_moves_there_and_back_and_ends_with_its_task() {
         assert!(start_threads(1));
-        let (relief, (ask, mut questions)) = (Arc::<Relief>::default(), mpsc::unbounded_channel::<oneshot::Sender<_>>());
+        let (relief, (ask, mut questions)) =
+            (Arc::<Relief>::default(), mpsc::unbounded_channel::<oneshot::Sender<_>>());
         let task = tokio::spawn(relief.clone().run(async move {
             while let Some(answer) = questions.recv().await {
                 answer.send(std::thread::current().name() == Some("links")).unwrap();

@@ -47,8 +47,14 @@ impl Trial {
             }
         };
         let arriving = &Semaphore::new(1 << 30);
-        let end =
-            Receiver { from: NodeId::of("n1"), lane: Lane::Log, inbox: &self.inbox, arriving, reports_early: true, relief: &Default::default() };
+        let end = Receiver {
+            from: NodeId::of("n1"),
+            lane: Lane::Log,
+            inbox: &self.inbox,
+            arriving,
+            reports_early: true,
+            relief: &Default::default(),
+        };
         let drain_inbox = async {
             loop {
                 self.inbox.take(&mut Vec::new(), std::time::Instant::now(), None);

@@ -257,7 +257,7 @@ pub const BUGS: [Bug; 86] = [
     },
     Bug {
         name: "replay-with-the-wrong-seed",
-        edit: ("crates/storage/src/log/replay.rs", "zip(&batch.seeds)", "zip(batch.seeds.iter().rev())"),
+        edit: ("crates/storage/src/log/replay.rs", "BlobHash::of(seed, ", "BlobHash::of(seed | 2, "),
     },
     Bug {
         name: "vote-from-old-disk",
