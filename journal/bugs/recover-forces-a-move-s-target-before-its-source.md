@@ -18,7 +18,8 @@
 Forcing a range also names both keys of each move into it that any survivor has only logged, or still has an intent for. That covers a survivor which has no replica of the new name's range, or whose copy of the old one's is incomplete.
 
 **What it costs.** The survivor counts its whole log as committed a moment earlier. If `recover` stops there, and the lost nodes return with other entries, it finds two histories and stops with its data.
-A split among those entries makes the range's step fail, and `recover` has to be run again.
+A change of members or bounds among those entries at first made the range's step fail, as if its preview were outdated. We had taken that for rare, but a surviving leader goes on proposing.
+The node now remembers which generations it has passed that way.
 
 An open intent still counts as no arrival (`is_pending`): the survivor may lack the resolution altogether.
 

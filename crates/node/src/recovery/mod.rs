@@ -25,7 +25,7 @@ mod traces;
 pub use catch_up::CatchUp;
 pub use contest::decide_contest;
 pub use fill::Fills;
-pub use force::{Forcing, apply_log, list_remaining_rows, list_remains};
+pub use force::{Forcing, list_remaining_rows, list_remains};
 pub use moved_away::list_moves_into;
 pub use open_batches::list_open_batches;
 pub use preview::{fill_gaps_in_routes, replica_states};

@@ -258,7 +258,7 @@ impl Services {
                 recovery::fill_gaps_in_routes(cx, *node).and_then(|()| self.call_node(*node, request.clone())).boxed()
             }
             Request::Replicas { .. } => now(cx.with(|replicas, env| recovery::replica_states(replicas, env))),
-            Request::ApplyLog { node, range } => hop.at(Server::Node(*node), recovery::apply_log(cx, *range)),
+            Request::ApplyLog { node, range } => hop.at(Server::Node(*node), self.forcing.apply_log(*range)),
             Request::ForceRange { node, range, survivors } => {
                 hop.at(Server::Node(*node), self.forcing.force(range.clone(), survivors.clone()))
             }
