@@ -248,8 +248,14 @@ async fn a_retry_under_an_id_that_may_repeat_does_not_apply_again_if_its_body_ou
     let put = |number| put(number).body(vec![1; 40 << 20]);
     assert_eq!(outcome(&put(1)).await, "200");
     server.put("/docs/a", "later").await;
+    // This blocks the server's thread, for seconds on a busy machine. A server that saw so would refuse the body as overloaded.
+    let forget_receipts = || {
+        tokio::time::pause();
+        server.store.forget_receipts();
+        tokio::time::resume();
+    };
     for number in [2, 3] {
-        let answer = put(number).sign().0.send_with_pause(Some(|| server.store.forget_receipts())).await;
+        let answer = put(number).sign().0.send_with_pause(Some(forget_receipts)).await;
         assert_eq!(answer.outcome(), "504 InternalError");
     }
     assert_eq!(server.get("/docs/a").await.body, "later");
