@@ -28,6 +28,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Edits and appends](edits.md) | The leader works out an edit, and it joins a tail in the key's item |
 | [Encoding a put before it is forwarded](encoding-ahead.md) | A follower makes the delta, and the leader checks its base |
 | [The CPU before the loop](front-end-cpu.md) | Connections keep threads that steal. A runtime for each gained nothing |
+| [Many calls on one connection](shared-connections.md) | Frames of our own that carry HTTP's requests, at half the CPU of HTTP/2. The loop then sets the rate |
 | [Large values](large-values.md) | Pieces and a manifest above the core, and collecting them without a clock. **Partly superseded** by [dirty bundles](dirty-bundles.md) |
 | [The Python client](python-client.md) | A binding to the Rust client, and what forks ask of it |
 | [Rules](rules.md) | How leaders know the rules for versions and expiry, and find what is due |
