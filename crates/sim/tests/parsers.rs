@@ -91,16 +91,17 @@ proptest! {
     fn a_field_that_a_later_release_adds_to_a_message_is_skipped(which: Index, field: (u64, Vec<String>)) {
         let (head, values) = which.get(&CORPUS.messages);
         // A message is a CBOR array of its kind and its fields. A group's has one field, which is such an array too.
-        let is_group = matches!(format::decode(head), Ok(Message::Group(_)));
+        let (today, hashes) = format::decode_first::<Message>(head).unwrap();
+        let (is_group, message_bytes) = (matches!(today, Message::Group(_)), head.len() - hashes.len());
         let count_at = if is_group { 2 } else { 0 };
         // Unset fields at the end are left out. A new one has a higher number than all of those, so nulls come before it.
         let nulls = vec![CBOR_NULL; usize::from(LONGEST_SHORT_ARRAY - head[count_at] - 1)];
-        let mut later = [&head[..], &nulls, &format::encode(&field)].concat();
+        let mut later = [&head[..message_bytes], &nulls, &format::encode(&field), hashes].concat();
         later[count_at] = LONGEST_SHORT_ARRAY;
         let message = Partial::decode(&later).unwrap().finish(values.clone()).unwrap();
         prop_assert_eq!(&message.encode(), &(head.clone(), values.clone()));
         // The field really is inside the message: without it the message is cut short.
-        prop_assert!(Partial::decode(&later[..head.len()]).is_err());
+        prop_assert!(Partial::decode(&later[..message_bytes]).is_err());
     }
 
     #[test]
