@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 86] = [
+pub const BUGS: [Bug; 90] = [
     Bug {
         name: "batch-leaves-out-the-rest-of-a-blob",
         edit: ("crates/storage/src/log/layout.rs", "runs.extend(rest);", "drop(rest);"),
@@ -42,6 +42,26 @@ pub const BUGS: [Bug; 86] = [
             "if let Err(error) = result {",
             "if let Err(error @ crate::disk::DiskError::Full) = result {",
         ),
+    },
+    Bug {
+        name: "lost-drive-counts-as-whole",
+        edit: (
+            "crates/storage/src/cold/drives.rs",
+            "(DriveState::Away | DriveState::Lost, totals) => totals.live,",
+            "(DriveState::Away, totals) => totals.live, (DriveState::Lost, _) => 0,",
+        ),
+    },
+    Bug {
+        name: "lost-drive-is-not-repaired",
+        edit: ("crates/storage/src/cold/losses.rs", "lost.contains(&drive) ||", "lost.contains(&drive) &&"),
+    },
+    Bug {
+        name: "replaced-drive-is-forgotten-before-its-repair",
+        edit: ("crates/storage/src/cold/drives.rs", "totals.live + totals.busy == 0 &&", "totals.busy == 0 &&"),
+    },
+    Bug {
+        name: "failing-drive-is-never-given-up",
+        edit: ("crates/storage/src/cold/lapses.rs", "self.count += 1;", "self.count = 1;"),
     },
     Bug {
         name: "salvage-removes-cold-files",
