@@ -57,7 +57,7 @@ const DRIVE_FAULTS: [(&str, u32, Fault); 13] = [
     ("fault: a drive is swapped", 3, Nemesis::swap_drive),
     ("fault: a drive comes back old", 3, Nemesis::roll_drive_back),
     ("fault: a swapped drive returns", 1, Nemesis::put_drive_back),
-    ("fault: empty flash beside its drives", 2, |it, cluster, node| it.swap_flash(cluster, node, false)),
+    ("fault: empty flash beside its drives", 8, |it, cluster, node| it.swap_flash(cluster, node, false)),
     ("fault: old flash beside its drives", 3, |it, cluster, node| it.swap_flash(cluster, node, true)),
 ];
 
