@@ -70,7 +70,7 @@ that a short index or `recover` had dropped. Reading found two more. A range's b
 | Option | Why not, or why |
 |---|---|
 | Refuse | A mirror's target could then never purge a prefix |
-| Purge all keys | It rewrites every delta whose base is gone. Used only before format 7, when no node can do less |
+| Purge all keys | It rewrites every delta whose base is gone. Used only in ranges that release 0.6.0 leads, which can do no less |
 | Have cuts carry the records | It mends only the copies |
 | Follow the chains into each range that has dropped a record | Exact, but the command would hold all those moves, and walk all records once for each 2,000 |
 | **Each range notes its last move that may lack a record, and the purge erases all names up to the latest of those** | Chosen. One stamp covers all four causes. It ends other folders' points once, and only those that are older than that |

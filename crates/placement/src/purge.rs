@@ -91,25 +91,26 @@ pub struct Outcome {
 /// For the keys that begin with `prefix`, or for all. `id` must be new. A step that fails stops no later one.
 pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Result<Outcome, String> {
     let mut outcome = Outcome::default();
-    // Before format 7, any deleted key may be an old name, and only the purge of all keys erases those.
-    let covered = prefix.clone().filter(|_| carrier.has_moves());
-    let found = match &covered {
-        Some(prefix) => find_moves(carrier, prefix).await,
+    let found = match &prefix {
+        Some(prefix) if carrier.has_moves() => find_moves(carrier, prefix).await,
+        Some(_) => Ok(Moves { rounds: Vec::new(), may_have_any: true, unrecorded_up_to: Some(Stamp(u64::MAX)) }),
         None => Ok(Moves::default()),
     };
     let (moves, failure) = found.map_or_else(|reason| (Moves::default(), Some(reason)), |moves| (moves, None));
     let beyond = match moves.may_have_any {
-        _ if covered != prefix || moves.unrecorded_up_to.is_some() => Beyond::BoundsAndPieces,
+        _ if moves.unrecorded_up_to.is_some() => Beyond::BoundsAndPieces,
         true => Beyond::Bounds,
         false => Beyond::Nothing,
     };
     outcome.problems.extend(carrier.collect_pieces(beyond).await.err().map(Problem::Pieces));
-    drop_bases(carrier, prefix.as_ref(), covered.is_none(), &moves, &mut outcome).await?;
+    drop_bases(carrier, prefix.as_ref(), &moves, &mut outcome).await?;
     outcome.problems.extend(failure.map(Problem::OldNames));
     // The next purge must find the old names again, if this one may leave any.
     if outcome.problems.is_empty() {
         outcome.problems.extend(erase_moves(carrier, moves.rounds).await.err().map(Problem::OldNames));
     }
+    // Given a prefix, release 0.6.0 leaves other keys' outdated rows in the index.
+    let covered = prefix.filter(|_| carrier.has_moves());
     // A node that joins meanwhile may copy names before any other node knows of the purge. Later ones are told of it.
     let mut seen = BTreeSet::new();
     loop {
@@ -215,7 +216,6 @@ fn common_prefix(moves: &Moves) -> Option<Key> {
 async fn drop_bases(
     carrier: &mut impl Carrier,
     prefix: Option<&Key>,
-    covers_all: bool,
     moves: &Moves,
     outcome: &mut Outcome,
 ) -> Result<(), String> {
@@ -235,24 +235,32 @@ async fn drop_bases(
     // The covered spans come first, or a base could leave them for a key that the walk over all has passed.
     let covered = by_range(named.chain(keys_under(prefix)).collect());
     walk(carrier, covered, at_once, step(true, None), outcome).await;
-    let (left, all) = (outcome.left, if covers_all { Span::all() } else { Span::prefix(Key::new(Space::User, "")) });
-    walk(carrier, by_range(vec![all]), at_once, step(covers_all, moves.unrecorded_up_to), outcome).await;
+    let (left, all) = (outcome.left, by_range(vec![Span::prefix(Key::new(Space::User, ""))]));
+    let with_names_left = walk(carrier, all, at_once, step(false, moves.unrecorded_up_to), outcome).await;
+    if moves.unrecorded_up_to.is_some() {
+        // Release 0.6.0 erases those only with all else.
+        walk(carrier, with_names_left, at_once, step(true, None), outcome).await;
+    }
     outcome.left = left;
     Ok(())
 }
 
+/// Returns the spans whose steps have not said that they have erased names up to a stamp.
 async fn walk(
     carrier: &mut impl Carrier,
     mut left: Vec<Span>,
     at_once: usize,
     request: impl Fn(Span) -> Request,
     outcome: &mut Outcome,
-) {
+) -> Vec<Span> {
+    let mut with_names_left = Vec::new();
     while !left.is_empty() {
         let spans = left.split_off(left.len().saturating_sub(at_once.max(1)));
         let answers = carrier.ask(spans.iter().cloned().map(&request).collect()).await;
         for (span, answer) in spans.into_iter().zip(answers) {
-            if let Ok(Response::PurgeStep(_, passed)) = &answer {
+            if let Ok(Response::PurgeStep(step, passed)) = &answer {
+                with_names_left
+                    .extend(Some(Span { end: step.next.clone(), ..span.clone() }).filter(|it| !it.is_empty()));
                 outcome.left.versions += passed.versions;
                 outcome.left.deleted_keys += passed.deleted_keys;
             }
@@ -266,6 +274,7 @@ async fn walk(
             }
         }
     }
+    with_names_left
 }
 
 async fn erase(

@@ -195,7 +195,7 @@ pub enum Request {
         span: Span,
         #[n(1)]
         is_covered: bool,
-        /// Format 7. It also erases the names that deletes and moves have left up to then.
+        /// It also erases the names that deletes and moves have left up to then, and so answers `Step`. Release 0.6.0 ignores it.
         #[n(2)]
         #[serde(default, skip_serializing_if = "Option::is_none")]
         names_up_to: Option<oncekv_types::Stamp>,

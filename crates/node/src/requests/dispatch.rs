@@ -231,7 +231,7 @@ impl Services {
                     *names_up_to,
                 )
                 .await?;
-                Ok(Response::PurgeStep(step, left))
+                Ok(if names_up_to.is_some() { Response::Step(step) } else { Response::PurgeStep(step, left) })
             }),
             Request::ListMoves { first, end, targets } => hop.at(reader_of(&first.from), async move {
                 purge::list_moves(cx, first.clone(), end.clone(), targets.clone()).await
