@@ -111,6 +111,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The time left](estimates.md) | Leaders count the bytes that a member has missed |
 | [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
 | [Where the time goes](where-the-time-goes.md) | The main job on 120 machines of eight cores, beside its limits. The machines mostly wait |
+| [Twelve machines](twelve-machines.md) | The same at a tenth, after shared connections, saves as edits and quicker failover. The loop is the limit |
 | [The scheduler](scheduler.md) | What is refused in an overload, who goes next, how bulk work is paced, and a hand-over at a stall |
 | [Large beside small](large-beside-small.md) | A burst of large values is spaced, and written in pieces ahead of its entries |
 | [Rations](rations.md) | How an import or large values are kept out of the disks' queues |

@@ -8,7 +8,6 @@ from typing import NamedTuple
 from .site import CLIENTS, Site
 from .tools import require
 
-
 NUMBERS = itertools.count()
 
 
