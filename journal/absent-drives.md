@@ -52,4 +52,14 @@ which values move. Values reach a drive in about 88% of the runs with drives; mo
 Those seeds are from before dead blocks on drives were reused, and `plant` keeps the first four. The fifth has since passed 202 runs. Zeroing now lengthens a file, so an old copy should show anyway.
 Going on with a file after a failed write was not caught in 195 runs, since the drive's next mount ends the file too.
 
-`false claim` first failed 3 runs in about 900 with no mistake. Each was a reply from before the fault, which had waited for a sync. It now judges only turns in which the node has had nothing but messages.
+`false claim` first failed 3 runs in about 900 with no mistake. Each was a reply from before the fault, which had waited for a sync. It now excuses one reply for each heartbeat that came before the fault.
+
+One run in 32 has a drive that never returns. These mistakes were planted in its repair:
+
+| Planted mistake | First failing seed | Caught by |
+|---|---|---|
+| A lost drive counts as whole | 22 | `false claim` |
+| Its blobs are never listed | 22 | `lost drive not repaired` |
+| A replaced drive is forgotten before its repair | 31 | An assertion of the accounts |
+| A drive that keeps failing is never given up | 279 | `lost drive not repaired` |
+| A blob that such a drive gives is taken off the list | None of 151 runs | Nothing. It is listed again, so that only delays the repair |

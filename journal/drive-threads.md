@@ -36,10 +36,38 @@ Gets have four threads, so that a real drive can reorder them. All else runs on 
 
 We had expected ext4 to keep a lone writer's appends together. A trace of the arm showed runs of 1 to 4 MiB, as it filled its small holes first.
 
+## Sharing the replicas
+
+Beside an import, the p99 of gets among three nodes was 54 to 249 ms, and on a lone node 50 to 54. Clients ask the leader, and in a traced run one node's drives read 1.8 times what the others' did.
+Its moves then had the least of the arm, and paced all puts. In one run, 59 puts got 504.
+
+| Option | Verdict |
+|---|---|
+| Give gets more of the arm | They already wait for at most a MiB of a move. The queue was of other gets |
+| Have each node report how busy its drives are | A report is 0.3 s old, and a queue lasts tens of ms. A peer can't tell which of its drives has a value without looking it up |
+| **Ask the peers, who decline if half as many reads wait for their own drive** | Chosen. An idle drive asks nobody, and no value is read twice. The price is up to two round trips, and the value's way over the network |
+
+These are alternating runs on a quiet machine, of that change and the commit before it. A third result of the change was lost with its output, so the third here is from a later commit.
+
+| | Before | After |
+|---|---|---|
+| The p99 of gets beside an import, ms | 136, 126, 83 | 37, 35, 34 |
+| That import, MB/s | 154, 130, 176 | 232, 230, 231 |
+
+No put failed in those. Saturated drives gave 131 gets a second, where they had given 124. On four busy cores with drives of 0.75 GiB, one pair of runs showed the opposite, 65 and 119 ms.
+
+A read that has taken 0.25 s, or up to 1 s for a scan's page, makes the same request. So beside a drive that hangs, the slowest get takes 0.28 s and not 5.1.
+
+## A node with no drives
+
+Under callgrind, the drives' functions take about 900 of the 408,000 instructions that three nodes spend on a put of 8 KiB (`bench/counts.py put --functions 400`, at 26952ad0).
+That commit as a whole took 1.08 times the CPU of release 0.6.0 for a put (90% interval 1.03 to 1.13), and 1.03 for a get (0.95 to 1.09), by `bench/rig.py`. The counts put most of that in replication and links.
+
 ## What is left
 
-- Beside an import, the p99 of gets among three nodes was 54, 152 and 249 ms in three runs on a quiet machine. In a traced run one node's drives read 1.8 times what the others' did.
-  Its moves then have the least of the arm, and pace all puts. In one run on a busy machine, 59 puts got 504 and were tried again. That was not traced. Reads should follow how busy drives are.
+- Autosaves beside moves had 0.97 and 1.05 times the rate of flash alone while clients sent them whole. One quiet run with edits gave 0.85, and twice the p99. We guessed that a hurry moves the blobs
+  of open drafts, which edits then read back. But on a busy machine the drives read the same 26 MB with edits and without, and the rates were 0.90 and 1.13. So it is not traced, and may be noise.
+- The repair of a lost drive gave 112 to 121 MB/s, where it had given 129 and 132. That is under a second of nine, with the arms half idle. No control ran beside it.
 - An earlier build's import once took 95 MB/s a drive, and 471 MiB. Its arms sought nearly twice as often, perhaps for a follower's catch-up.
 - A lost drive's values are a quarter of each peer's, so its repair seeks for nearly every value. Eight peer drives then allow about 180 MB/s. Beside saves it also keeps to the budget for copies, which gave about 60.
 - After an import, each step holds a few keys of every range. Reading ahead pays only while a range's part of a step is a MiB or so. On full-size drives that part is one value,

@@ -87,4 +87,4 @@ A drive that is taken off the list is only read. A copy of the data folder remem
 - A purge remembers clean files only until the next mount.
 - During a salvage, blobs move only into the drives' free space, which is about 3% of them once they have aged.
 - The last drive can't be emptied onto the flash, except by losing it.
-- No node of 200 TB has been run. Choosing a file looks at all of its drive's, and finding a lost drive's blobs walks all keys.
+- No node of 200 TB has been run, but only one with as many files, and 80 million keys. Choosing a file looks at all of its drive's, and finding a lost drive's blobs walks all keys.
