@@ -81,7 +81,9 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Reboots](reboots.md) | Suspension and parking, so that a reboot doesn't wait for a dead node |
 | [Retirement](retirement.md) | A committed entry bars a replaced folder once its successor is whole; what ranks could not do |
 | [Keys first](keys-first.md) | A stand-in restores a range's third vote before its values are copied |
-| [Silent deaths](silent-deaths.md) | Followers replace a leader after half a second, unless nodes have lately been late |
+| [Silent deaths](silent-deaths.md) | A peer is probed only while it owes an answer. Followers replace a leader after 160 ms, unless it has often paused |
+| [Hedged reads](hedged-reads.md) | A get that a silent follower keeps waiting goes to the leader too |
+| [What an idle node sends](idle-nodes.md) | It pings a few empty nodes at a time, and closes links that it doesn't use |
 | [Vouching](vouching.md) | One command ends the wait for a machine that doesn't boot after a power cut |
 | [Given-up nodes](given-up-nodes.md) | `recover` waits 65 s, and a node that was away for a minute asks before it takes part; what only the operator can vouch for |
 | [Late changes](late-changes.md) | Changes expire by the cluster's time, and manifests are guarded |

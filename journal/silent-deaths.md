@@ -1,31 +1,70 @@
 # Silent deaths
 
-**The problem.** A machine that loses power sends no reset. Its peers counted it as down after 1.6 s without a pong, and saves waited that long. The goal is one second.
+**The problem.** A machine that loses power sends no reset. Its peers count it as down after 1.6 s without a pong, and saves once waited that long. The goal is 300 ms, also when a whole zone goes.
 
-| Option | Against |
+## Suspect early, and act only where a wrong guess is cheap
+
+To count a peer as down sooner would not do. That fails every call to it, and restarts copies and scans. So there are two more states: *quiet*, in which requests look elsewhere, and *overdue*,
+in which followers stand. The pre-vote makes both followers agree. No answer depends on either.
+
+Release 0.5.0 derived both from the pings: 0.3 s apart, with 0.3 s of patience, acted on at ticks of 0.1 s. That took the slowest save from 1,538 to 672 ms for one node. A lost zone still took 1,100 to 1,400:
+
+- The client waited 200 ms, probed one other node at random, and waited 400 more. That node was often dead too.
+- Each client found each dead node by losing a save to it.
+- Patience was three times the longest recent delay. So after one pause of 0.5 s on each node, the slowest save took 1,500 ms.
+
+## Options for 300 ms
+
+| Option | Outcome |
 |---|---|
-| Count a peer as down after 0.6 s | Being down fails every call to it, and restarts copies and scans. Each stall of a busy node would do that |
-| Ping more often | It gains at most 0.2 s, and pings are most of what an idle cluster does |
-| **Suspect early, and act only where a wrong guess is cheap** | Two more states: *quiet* and *overdue* |
+| A tick of 25 ms, and quicker timers in the client | 179 to 264 ms. But it makes four times the pings, and had eight needless elections beside pauses of up to 100 ms |
+| Probe any peer that was busy and has stopped sending | Not built. Under a light load each message would be followed by probes |
+| A node that finds a peer late tells all others | Not built. One pause would cost a message for each pair of its 20 or more peers |
+| The client resends a save to a follower after 50 ms | Not built. Each pause would cause resends, and a resend after a split can end in `outcome_forgotten` |
+| **Probe a peer only while it owes an answer, and let whoever waits ask the members** | Chosen. A healthy or idle cluster sends nothing more |
 
-A peer is quiet 0.3 s after a ping, unless anything at all has come from it. Requests then look elsewhere. Followers stand once it is overdue, which takes three times the longest recent
-delay, of that peer or of their own ticks. The pre-vote makes both agree. A quiet peer that is seen to have been replaced counts as down at once. The Rust client's probe went from 0.8 to 0.6 s.
+A save that meets a dead leader now goes like this:
 
-It waits for format 5, because before that a write whose leader is given up ends in doubt.
+| At, ms | |
+|---|---|
+| 20 | The client or the forwarder probes the leader |
+| 45 | It asks both followers for the route. They probe the leader, unless they have been waiting for it already |
+| 210 | The leader is overdue at both. One stands at once, and their answers name it as missing |
+| 235 | The client has heard that, and its resend has committed |
 
-`bench/run.py --disk-gib 1 --rate 300 silent-deaths`: six nodes and the clients on four cores of a busy machine, one run each.
+The 160 ms of patience is what is left of 300 with some slack, and is well over the 100 ms of an ordinary pause. It counts only time in which the waiting node ran.
 
-| Slowest, in ms | The client's put | Its get | A plain put through a live node | Failovers |
-|---|---|---|---|---|
-| Before | 1,538 | 1,527 | 1,446 | 31 |
-| Requests too waited until a peer was overdue | 628 | 718 | 1,806 | 31 |
-| **Now** | 672 | 617 | 572 | 30 |
+**Patience** is twice the third longest delay of the last 35 s. No rule can both fail over in 300 ms after one long pause and sit through the next. So a node's first three long pauses may each cost an election,
+which is shorter than the pause. A node that is replaced counts as down only after 300 ms, so that a shorter pause ends no copy.
 
-We took the 1,806 ms to be a forwarder that had seen a delay during the first load, while the followers had not. That was not traced, but only elections need the patience.
+**A probe is no ping.** The index's room is counted from the pace of pongs, and a pong is timed from its tick. It is an empty `ReadStates`, which release 0.6.0 answers too.
 
-On a quiet machine the client's slowest put took 623 ms, and a plain one 568. Through S3 with a stored access key (`silent-deaths-s3`) it took 899 ms, and a get 527. That is one run each, with three deaths.
+**Names in answers.** URLs of a zone of 40 would not pass a proxy's limit for headers, so the header has names, and at most 512 bytes. A node that is cut off misses everybody, and would draw all clients to itself.
+So it names a voter only if their range has a majority without it. A client believes a name until that node answers its probe. A write that can't be repeated doesn't leave on such hearsay.
 
-**Flapping.** Placement counts a report after a gap of 2.5 s, or from a new process, unless the last said that the stop was clean. One failure must not count, or every
+## What the first runs showed
+
+`bench/trial.py lost-zone`, on four cores of a busy machine. Most cuts took 240 to 270 ms at once. The rest each had a cause of its own:
+
+| Slowest, ms | Cause | Change |
+|---|---|---|
+| Puts: 940 to 1,005 | Placement ordered live leaders to hand over to dead nodes, which now led little. A failed hand-over holds writes for 1 s | A hand-over ends once its successor is overdue |
+| Gets: 400 | A follower's read waited for its old leader until that counted as down | Such calls end once their node is overdue |
+| Puts, in the simulator: 420 | A round of questions about a write's fate waited for the quiet leader too | No quiet member is asked |
+
+## A killed process
+
+Its sockets close, so nothing has to be guessed. The wait was for the next tick, and is gone. What is left is the kernel's: it closes a process's files only after it has torn down its queue for asynchronous I/O,
+which waits for RCU. Until then the process looks paused.
+
+| `kill -9`, three times each, on a busy machine | Until the process was gone, ms | Slowest save, ms |
+|---|---|---|
+| As it runs by default | 105 to 119 | 102 to 119 |
+| With `io_setup` refused, so that it writes from threads | 10 to 12 | 19 to 23 |
+
+Threads cost a third of a node's CPU. A helper process that kept the memory alive would let the sockets close early, but also the folder's lock, with writes still under way. We left it.
+
+## Flapping
+
+Placement counts a report after a gap of 2.5 s, or from a new process, unless the last said that the stop was clean. One failure must not count, or every
 crashed node would stay idle for minutes. Shorter silences are left to the patience above.
-
-**A busy machine.** The same load with no death, beside 40 spinning processes on the four cores, had a median put of 119 ms, and no failover.

@@ -181,7 +181,9 @@ impl Router {
         let deadline = self.cx.now() + crate::TICK;
         self.cx.env(|env| check_voters(env, &Span::only(key)));
         let is_electing = |env: &mut Env| {
-            is_unled(env, key) && env.routes.find(key).is_some_and(|route| route.range.member(env.id).is_some())
+            let is_member = env.routes.find(key).is_some_and(|route| route.range.member(env.id).is_some());
+            // A stop waits until no call is open, and the next may come before this one ends.
+            is_unled(env, key) && is_member && !env.peers.own().stopping
         };
         while self.cx.env(is_electing) && self.cx.now() < deadline {
             self.cx.news().await;

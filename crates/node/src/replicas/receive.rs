@@ -25,6 +25,10 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         return Ok(());
     }
     take_descriptor(replicas, env, from, &message)?;
+    // One with a commit to apply can't stand, and the range would take no writes until its leader asks again, a tick later.
+    if message.body == Body::TakeOver {
+        settle::settle(replicas, env, range)?;
+    }
     let is_silent = replicas.get(range).is_some_and(|replica| replica.standing() == Standing::Silent);
     // A release may come before the node has found its ranges to exist.
     if is_silent && !message.body.is_inquiry() && message.body != Body::Fenced {

@@ -6,7 +6,7 @@ use super::{
     split,
     table::{Notice, Replicas},
 };
-use crate::env::{Env, revived_rules::must_stay_noted};
+use crate::env::{Env, Peers, revived_rules::must_stay_noted};
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
 use oncekv_service::Order;
 use oncekv_types::{Epoch, Generation, Key, LogIndex, Member, NodeId, RangeId};
@@ -236,8 +236,10 @@ fn is_as_reachable(env: &Env, node: NodeId) -> bool {
 
 fn successor_among(replica: &Replica, env: &Env, suits: impl Fn(NodeId) -> bool) -> Option<NodeId> {
     let stays = |node| suits(node) && env.peers.vitals(node).is_some_and(|vitals| !vitals.stopping);
-    let prompt = replica.group.successor(&env.peers, |node| stays(node) && env.peers.is_fit_to_lead(node));
-    prompt.or_else(|| replica.group.successor(&env.peers, stays))
+    let best = |is_good: fn(&Peers, NodeId) -> bool| {
+        replica.group.successor(&env.peers, |node| stays(node) && is_good(&env.peers, node))
+    };
+    best(Peers::is_at_ease).or_else(|| best(Peers::is_fit_to_lead)).or_else(|| best(|_, _| true))
 }
 
 fn take_step(replicas: &mut Replicas, env: &mut Env, range: RangeId, step: Step) {

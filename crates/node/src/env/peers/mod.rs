@@ -29,6 +29,7 @@ const EXCUSE_TICKS: u64 = 200;
 /// How long a silent peer is pinged at one of two addresses before the other is tried.
 const ADDRESS_TICKS: u64 = 50;
 const MOST_PRESSURE: u8 = 20;
+const RETURN_TICKS: u64 = 100;
 /// Enough for a restart.
 const BRIEF_ABSENCE_TICKS: u64 = 300;
 
@@ -63,6 +64,8 @@ struct Peer {
     least_serial: u64,
     /// What is to be sent to it waits for this node's disk.
     awaits_read: bool,
+    /// It has restarted, and may be catching up until then.
+    returning_until: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -296,6 +299,12 @@ impl Peers {
     /// Whether it is prompt, and is neither quiet nor catching up.
     pub fn is_fit_to_lead(&self, node: NodeId) -> bool {
         self.is_prompt(node) && !self.is_quiet(node) && self.vitals(node).is_some_and(|vitals| !vitals.is_behind)
+    }
+
+    /// Whether it is fit to lead, and nothing shows that it has a backlog, as it may for a while after its return.
+    pub fn is_at_ease(&self, node: NodeId) -> bool {
+        let has_backlog = |peer: &Peer| peer.vitals.backlogged || peer.awaits_read || self.tick < peer.returning_until;
+        self.is_fit_to_lead(node) && !self.lagging.contains(&node) && !self.all.get(&node).is_some_and(has_backlog)
     }
 
     pub fn is_silent_for(&self, node: NodeId, time: Duration) -> bool {
@@ -645,6 +654,7 @@ impl Peers {
             (peer.able_at, peer.has_been_able) = (id.serial as i64, true);
         }
         if old.boot != vitals.boot && old.boot != BootId::default() {
+            peer.returning_until = self.tick + RETURN_TICKS;
             self.lose(from);
             self.news.push((from, PeerNews::Restarted));
         }
