@@ -64,6 +64,18 @@ which waits for RCU. Until then the process looks paused.
 
 Threads cost a third of a node's CPU. A helper process that kept the memory alive would let the sockets close early, but also the folder's lock, with writes still under way. We left it.
 
+## A rolling restart
+
+`bench/trial.py rolling-restart` has a goal of 100 ms, and **misses it**. Before any restart its slowest save takes 50 to 70 ms. Each row is one run of six restarts.
+
+| Change | Slowest save, ms | What was left |
+|---|---|---|
+| None | 899; 622; 315 | Ranges were handed to the node that had restarted 2 s earlier, and waited behind its catch-up |
+| A successor that has just returned, or has a backlog, is chosen last. One with a commit to apply does that at once, and doesn't wait to be asked again | 298 in one stop, and under 100 in five | `can-stop` counts a follower that is up to 1.5 s behind. Once the stopping node has gone, each commit waits for that one |
+| Also, a stop lasts 3 s beside a peer that has just restarted | 623, for two saves outside the stops | Not traced; probably placement's own hand-over to a returning node. This was left out, since every stop took 4 s |
+
+The next step is for `can-stop` and placement's hand-overs to wait until a returning node is level.
+
 ## Flapping
 
 Placement counts a report after a gap of 2.5 s, or from a new process, unless the last said that the stop was clean. One failure must not count, or every

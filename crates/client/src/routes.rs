@@ -250,6 +250,9 @@ impl Routes {
         if Arc::strong_count(&self.lookups) > MAX_LOOKUPS {
             return None;
         }
+        // Each write that goes round a missing leader costs a hop, until its successor is known.
+        let leader = self.find(key.as_bytes()).and_then(|route| route.replicas.first().cloned());
+        let suspect = suspect || leader.is_some_and(|leader| self.health(&leader).is_missing());
         if let Some(route) = self.find(key.as_bytes()) {
             if route.is_fresh(suspect) {
                 return None;

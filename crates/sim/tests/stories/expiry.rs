@@ -411,8 +411,9 @@ fn a_node_that_starts_first_with_a_slow_clock_delays_no_expiry() {
                 cluster.sleep(secs(3));
             }
             cluster.wait_until_healthy();
-            let range = crate::route(cluster, &Key::user("front-a").unwrap()).range.id;
-            cluster.script.orders = Some(vec![oncekv_service::Order::Lead { range, to: cluster.id(slow) }]);
+            // A standing order would fight with placement's own, and the range would change its leader at every tick.
+            cluster.script.orders = Some(Vec::new());
+            crate::elect(cluster, "front-a", slow);
             cluster.sleep(secs(5));
             put_expiring(cluster, "front-a", expiry_in(1));
             cluster.sleep(secs(15));
