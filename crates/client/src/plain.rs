@@ -155,7 +155,12 @@ impl Plain {
         lock(&self.idle).turns.entry(url.clone()).or_insert_with(new).clone()
     }
 
-    pub fn reuse(&self, url: &Url) -> Option<Connection> {
+    /// An idle connection, if no request is open on any other.
+    pub fn reuse_if_quiet(&self, url: &Url) -> Option<Connection> {
+        (self.turns(url).open.available_permits() == MOST_OPEN).then(|| self.reuse(url)).flatten()
+    }
+
+    fn reuse(&self, url: &Url) -> Option<Connection> {
         loop {
             let (used_at, mut connection) = lock(&self.idle).by_node.get_mut(url)?.pop()?;
             if used_at.elapsed() < KEEP_IDLE && connection.is_ready() {

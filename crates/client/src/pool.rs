@@ -151,7 +151,8 @@ impl Pool {
         let Some(head) = RequestHead::encode(request, size) else { return PLAIN };
         let connection = match self.lane_to(url, size as usize) {
             Some(Lane::Open(connection)) => connection,
-            Some(Lane::Opening(_)) if let idle @ Some(_) = self.plain.reuse(url) => {
+            // So a lone caller never waits for an upgrade. A crowd does, or it would take the connections that probes make.
+            Some(Lane::Opening(_)) if let idle @ Some(_) = self.plain.reuse_if_quiet(url) => {
                 return Ok(Choice::Plain(None, idle));
             }
             Some(Lane::Opening(opening)) => match opening.await {
