@@ -86,6 +86,9 @@ So sharing costs the median there, since a lost packet narrows the window of man
 On twelve machines, the first version let 4,000 open requests become as many plain connections under `--plain-http`, and collapsed. So those are bounded too.
 And it shunned a leader that had refused a lookup for overload, which sent that one's writes through forwarders.
 
+The simulator and the fault tests draw shared connections, and break them. But a planted mistake, by which a broken connection's calls counted as not taken, passed the usual seeds.
+Only `gate/tests/shared.rs` caught it. The fault tests were not tried with it.
+
 ## What failed
 
 | Trial | Outcome |
