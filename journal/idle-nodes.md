@@ -9,3 +9,10 @@
 To close a link is the same to both nodes as a link that breaks, so it needs no new message, and works beside release 0.6.0. It costs the next request two greetings.
 
 The node that runs placement still hears from all others, and the system range's members answer all. A node pings the members of its ranges, whose number placement bounds.
+
+| `bench/trial.py many-nodes ranges_each=0` | Packets a second from each node | The median node's connections | The most |
+|---|---|---|---|
+| 30 empty nodes | 181 | 43 | 119 |
+| 60 | 186 | 43 | 239 |
+
+Nodes with many ranges were not measured again.
