@@ -69,6 +69,9 @@ On twelve machines, at 40,000 saves a second in an open loop, the first version 
 | One refusal of any kind paused all codings for a minute | Sixteen in a row pause them for 10 s |
 | A fold gave up its read of the base after 100 ms, or beside 64 others | It waits a second |
 
+On four cores, with two of three nodes stopped most of the time for 8 s, a run at the machine's limit then sent 2.0 KB a save, for 23. The first line let a seventh save pass the six that waited, so that an older draft stayed every time.
+It now sends them ahead of itself.
+
 ## Saves in a batch
 
 A batch stages each value under a hidden key, which had no base. Now the staged key shares the blobs of the key that the value is for, as a staged copy does. The key takes it only while it still has those blobs, or a dropped base could

@@ -6,6 +6,7 @@
 use crate::{
     Error,
     bases::{Entry, Kept, SIZES, Sent},
+    lines::Turn,
     payload::Payload,
     transport::{Call, Transport, version},
 };
@@ -94,15 +95,14 @@ impl Transport {
     pub async fn write(self: &Arc<Self>, mut call: Call) -> Result<Response<Bytes>, Error> {
         let (value, is_offered, began) = (call.plain_value(), self.codings.are_offered(), Instant::now());
         let takes_edits = is_offered && self.codings.takes_edits.load(Relaxed) && self.bases.keeps_any();
-        let _turn = match call.key.as_deref().zip(value.as_ref()).filter(|_| takes_edits) {
-            Some((key, value)) => {
-                self.lines.join(key, value, self.deadline.unwrap_or(self.timeout).min(self.timeout) / 2).await
-            }
+        let patience = self.deadline.unwrap_or(self.timeout).min(self.timeout) / 2;
+        let mut turn = match call.key.as_deref() {
+            Some(key) => self.lines.join(key, value.as_ref().filter(|_| takes_edits), patience).await,
             None => None,
         };
         call.waited = began.elapsed();
         let (taken, packs) = call.key.as_deref().map(|key| self.bases.take(key)).unwrap_or_default();
-        let Some(value) = value else { return self.fetch(&call).await };
+        let Some(value) = value else { return self.fetch_in_turn(&call, &mut turn).await };
         let (rivalry, size_bytes, is_text) =
             (taken.as_ref().map_or(0, Entry::rivalry), value.len(), looks_compressible(&value));
         let base = match taken {
@@ -120,7 +120,7 @@ impl Transport {
             let is_edits = matches!(coded.1, CodedValue::Edited { .. });
             Shorter { first: call.coded(coded), is_edits, second: OnceLock::new(), is_refused: false.into() }.into()
         });
-        let response = self.fetch(&call).await?;
+        let response = self.fetch_in_turn(&call, &mut turn).await?;
         call.shorter.iter().for_each(|shorter| self.codings.note_put(shorter.is_refused.load(Relaxed)));
         let sent = match call.shorter.as_deref() {
             Some(shorter) if shorter.is_refused.load(Relaxed) => Sent::Value,
@@ -135,6 +135,18 @@ impl Transport {
             self.bases.note_put(key, version, kept, rivalry, sent);
         }
         Ok(response)
+    }
+
+    async fn fetch_in_turn(
+        self: &Arc<Self>,
+        call: &Call,
+        turn: &mut Option<Turn<'_>>,
+    ) -> Result<Response<Bytes>, Error> {
+        let fetch = std::pin::pin!(self.fetch(call));
+        match turn {
+            Some(turn) => turn.take(fetch).await,
+            None => fetch.await,
+        }
     }
 }
 
