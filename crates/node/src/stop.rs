@@ -7,7 +7,7 @@ use crate::{
     replicas::{Replicas, steer},
 };
 use oncekv_types::Moment;
-use std::{ops::Range, time::Duration};
+use std::{mem::replace, ops::Range, time::Duration};
 
 const STOP_WITHIN: Duration = Duration::from_secs(5);
 /// Replicas park once the peers have heard of the stop, and while there is still time.
@@ -16,13 +16,14 @@ const PARKING: Range<Duration> = Duration::from_millis(500)..Duration::from_secs
 pub struct Stop {
     began: Moment,
     has_parked: bool,
+    is_overdue: bool,
     last_checkpoint: Option<u64>,
 }
 
 impl Stop {
     pub fn begin(env: &mut Env) -> Self {
         env.peers.begin_stop();
-        Self { began: env.now.moment, has_parked: false, last_checkpoint: None }
+        Self { began: env.now.moment, has_parked: false, is_overdue: false, last_checkpoint: None }
     }
 
     /// Call each tick.
@@ -34,6 +35,10 @@ impl Stop {
         let is_parking = steer::park(replicas, env, is_time);
         // From now on requests for those ranges can only wait.
         self.has_parked |= is_time && is_parking;
+        // A request may wait for a peer that stops too, and so outlast the stop.
+        if elapsed >= PARKING.end && self.last_checkpoint.is_none() && !replace(&mut self.is_overdue, true) {
+            env.store.request_checkpoint();
+        }
         let checkpointed = (is_idle || self.has_parked)
             && !is_parking
             && *self.last_checkpoint.get_or_insert_with(|| env.store.request_checkpoint()) <= env.store.checkpointed();
