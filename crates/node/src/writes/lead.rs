@@ -163,7 +163,8 @@ impl Leader {
         let is_first = {
             let (write, Change::Patch(patch), _) = self.unpack(*attempt) else { unreachable!("it is an edit") };
             // Its base is about to go, and waiting for that would only hold up the key's other puts.
-            if patch.put.is_some() && self.turns.is_taken(&key) {
+            // But a lone write may be the base itself, which a client can know of before its turn here has ended.
+            if patch.put.is_some() && self.turns.is_crowded(&key) {
                 return Err(Error::NeedsValue.into());
             }
             let edit = Asked { write, patch, fate };

@@ -56,9 +56,12 @@ impl Turns {
         Share { turns: self, key: key.clone() }
     }
 
-    /// Whether any write to the key is under way.
-    pub fn is_taken(&self, key: &Key) -> bool {
-        self.0.with(|state| state.sharers.contains_key(key) || state.edited.contains_key(key))
+    /// Whether the key has more than one write or round under way.
+    pub fn is_crowded(&self, key: &Key) -> bool {
+        self.0.with(|state| {
+            let in_line = state.edited.get(key).map_or(0, |line| 1 + line.edits.len() + line.held.len());
+            in_line + state.sharers.get(key).map_or(0, |&sharers| sharers as usize) > 1
+        })
     }
 
     /// `most_bytes` bounds the memory that waiting edits take.
