@@ -72,6 +72,9 @@ On twelve machines, at 40,000 saves a second in an open loop, the first version 
 On four cores, with two of three nodes stopped most of the time for 8 s, a run at the machine's limit then sent 2.0 KB a save, for 23. The first line let a seventh save pass the six that waited, so that an older draft stayed every time.
 It now sends them ahead of itself.
 
+A leader used to refuse edits whenever the key had a write under way. But a client can know of a write before its turn at the leader has ended, so on a busy machine a save was refused because of its own base.
+Now it waits behind one write, and is refused only behind more. What that costs a key with rival writers has not been measured.
+
 ## Saves in a batch
 
 A batch stages each value under a hidden key, which had no base. Now the staged key shares the blobs of the key that the value is for, as a staged copy does. The key takes it only while it still has those blobs, or a dropped base could
@@ -97,3 +100,8 @@ With 2,000 open drafts, a whole save's coding took 90 µs for 115, on a busy mac
 
 Of the nodes' 236 µs, the sockets take 83, the loops 74, folds and gets 35, and listings, lookups and checkpoints 33. A put of 8 KiB, which has no coding and no tail, takes 174, and that alone is 0.45.
 So the bytes are no longer the cost: it is what every request costs. The three loops were 90% busy, at 25 µs a save each, and 80,000 would need 12. [They wait for memory](loop.md), and no function has 3% of them but `memmove`.
+
+## Open
+
+Seed 401227, at commit 77210f41, fails in the simulator's `versions/ledger.rs`. A put is stored as a tail, and then resent whole under the same key. The ledger expects a listing to give its checksum, which an item with a tail lacks.
+No bytes are wrong. Either the tail should keep the put's checksum, or the ledger should excuse exactly those puts that were also sent as edits.
