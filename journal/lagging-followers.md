@@ -49,6 +49,9 @@ table doesn't show how much this change gains by itself. Its tests do: a followe
 One run each. **The first guess was wrong:** after 27 s the leaders still have their logs, so nothing is copied. The entries of all ranges take one line, and each range
 gets its backlog in turn. While it waits, it looks neither gaining nor hopeless.
 
+A later run had 11 ms, but still 112 in its worst 4 s. Those last waits were not traced. The story `writes_do_not_wait_for_a_node_that_works_off_an_outage` passes without the rule too,
+so only the trial shows it.
+
 ## Wrong guesses, and what is open
 
 - **Fewer, larger turns would save packets.** A node has 30 to 60 peers and a message for each every 5 ms, so 2 ms joins few. Dropped.

@@ -98,3 +98,11 @@ three `dev` nodes, with one key for all its users:
 
 Three nodes, each on its own ext4 disk capped at 100 MiB/s and 3,000 operations a second. 32 clients, taking the nodes in
 turn, overwrite 1 GB or more among gets and listings, with no TLS. Figures are from alternating runs.
+
+## The round trips of a completion
+
+It took eleven, and five rounds of syncs. The record and the parts are now read side by side, the timer's receipt is written while a small part is read, and the parts are deleted after the answer.
+That leaves five, and four syncs: the timer, the count, the object, and the record's deletion.
+
+The goal was four, and two syncs. The count must follow its timer, or a concurrent attempt would take the upload for one that was cut short long ago. The record must be gone before the answer, or
+a listing would still show the upload. One batch would do all four, but across two ranges that takes three rounds of syncs itself.

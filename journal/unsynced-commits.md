@@ -26,6 +26,22 @@ The model got an unsynced tail first: a leader's disk stalls, goes on, or loses 
 
 With tails, the model also passes beside two losses, two wipes, two rollbacks, two excuses, parking and a late message. A repair or a move beside a wipe didn't end in 400 s.
 
+The simulator's crashes already took unsynced writes, and two seeds in three commit so. A leader that counts its own memory is caught at seed 462, and at once by a story.
+No seed was shown to reach the two histories above. The model and the transcripts have those.
+
+## Runs
+
+Put p99 in ms, with six nodes on four cores. The first row is from an earlier form of `bench/trial.py slow-drives`.
+
+| The cores | No fault | One drive syncs in 25 ms | Every drive stalls |
+|---|---|---|---|
+| Shared with tests | 10 | 12 | 11 |
+| The same | 11 | 14 | 15 |
+| The same | 11 | 16 | 11 |
+| Quiet | 6 | 8 | 8 |
+
+So the goal of 1.25 times is just missed. Such a save takes the 2 ms of patience and a round trip longer than others. To drop the patience once a disk is known to be late would save most of that, and was not tried.
+
 ## What else had to give
 
 | What | Why |
