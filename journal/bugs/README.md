@@ -10,6 +10,7 @@
 - [Simulated hosts never looked for a peer that had moved](simulated-hosts-missed-a-moved-peer.md)
 - [A simulated `recover` at the second site waited for hours](simulated-recovery-waits-for-front-ends.md)
 - [The soak told only the first of its wrong answers, and excused too much](soak-hides-wrong-answers.md)
+- [A test of a slow retry stalled its own server](test-of-a-slow-retry-stalls-its-server.md)
 
 ## Mirrors
 
@@ -62,7 +63,7 @@
 - [`--promote` succeeded for an ended mirror, while another wrote the same keys](promote-of-an-ended-prefix.md)
 - [A promoted target of a mirror had half of a batch, and documents with no name](promoted-mirror-is-no-state-of-its-source.md)
 - [Switching back to a rebuilt site could erase the older history](rebuilt-site-takes-the-older-history.md)
-- [`recover` loses a moved value unnamed, if the survivor applies the move only as its range is forced (open)](recover-forces-a-move-s-target-before-its-source.md)
+- [`recover` lost a moved value unnamed, if the survivor applied the move only as its range was forced](recover-forces-a-move-s-target-before-its-source.md)
 - [After `recover`, a mirror undid a restore](recover-has-the-mirror-undo-a-restore.md)
 - [An edited value that was renamed often stopped all overwrites at a mirror](renamed-edited-value-stalls-a-mirror.md)
 - [A replaced null version stayed at the first site](replaced-null-version-stays-after-a-switch.md)
@@ -124,6 +125,7 @@
 - [After a killed restore, an unrelated one replaced the prefix's values](restore-after-a-killed-one-replaces-values.md)
 - [A restore called a live access key revoked](restore-calls-a-live-key-revoked.md)
 - [A restore changed the S3 ETag of each object that was put through HTTP or edited](restore-changes-s3-etags.md)
+- [A restore through a node of release 0.6.0 dropped buckets' policies, and said nothing](restore-drops-policies-at-an-old-node.md)
 - [A restore into release 0.5.0 failed for values that would never expire there](restore-fears-an-expiry-that-never-comes.md)
 - [A restore kept the values that it overwrote, though no rule said so](restore-keeps-overwritten-value-without-rule.md)
 - [A restore deleted the large value that it had just put](restore-loses-large-value.md)
@@ -195,10 +197,11 @@
 - [The purge of one account ended other accounts' points](prefix-purge-ends-other-points.md)
 - [The purge of a prefix leaves the old name of a value that was moved into it](prefix-purge-leaves-an-old-name.md)
 - [The purge of a prefix left the draft of a value that was moved before format 6](prefix-purge-misses-an-older-move.md)
+- [`purge --prefix` said OK, and left the old name of a value whose move had no record](prefix-purge-misses-unrecorded-moves.md)
 - [A purge called an account gone whose versions could all be read](purge-calls-kept-versions-gone.md)
 - [`purge` compressed keys that were excepted from compression](purge-compresses-excepted-keys.md)
 - [A purge ended an upload whose completions had all been refused](purge-ends-refused-upload.md)
-- [A purge fails on a drive whose file system is full (open)](purge-fails-on-a-full-drive.md)
+- [A purge failed on a drive whose file system was full](purge-fails-on-a-full-drive.md)
 - [A purge on a full cluster filled the disk, and the node never opened again](purge-fills-the-disk.md)
 - [A purge said OK, and missed what had passed from one key to another](purge-finds-dead-bytes-by-names.md)
 - [A range's bound kept the beginning of a deleted key's name](purge-leaves-a-bound.md)
@@ -237,6 +240,7 @@
 - [`recover` deleted keys whose values a survivor had](recover-gives-up-values-that-survive.md)
 - [`recover` gave up nodes that had answered it with an error](recover-guard-takes-errors-for-death.md)
 - [`recover` brought a revoked access key back, and didn't say that it might](recover-is-silent-on-revoked-keys.md)
+- [`recover` lost one of two values that had been moved to the same name](recover-leaves-two-values-for-one-name.md)
 - [`recover` dropped keys that a survivor had, and named none](recover-names-too-few-keys.md)
 - [A rule that `recover` brought back deleted keys](recover-revives-a-rule.md)
 - [`recover` undid a rule that keeps history, and later saves kept no version](recover-undoes-a-history-rule.md)
@@ -250,6 +254,7 @@
 - [The backup of a rescued folder saved the real cluster instead](rescue-backs-up-the-successor.md)
 - [A folder that was rescued by the manual had the real nodes written off](rescued-folder-meets-cluster.md)
 - [A second `recover` could begin the same era as the first](second-recovery-in-the-same-era.md)
+- [Calls that waited on a shared connection were given up as stalled](shared-calls-time-out-in-line.md)
 - [After `recover`, an undone list of access keys passed for the newest](undone-table-passes-for-newest.md)
 
 ## Security
@@ -536,6 +541,7 @@
 - [A copy dropped the last blobs of moved values](copy-drops-moved-value.md)
 - [An idle disk wrote only 190 batches a second](empty-queue-spaces-batches.md)
 - [A full node dropped renamed values, and `recover` named none](full-node-drops-renamed-values.md)
+- [A node freed a moved value, since a later put had taken a name that the value had passed through](later-put-hides-a-moved-value.md)
 - [Two limits at once: long histories, and large batches on a full disk](limits-in-pairs.md)
 - [A moved value lost its old name at the target too early](moved-value-loses-its-old-name-too-early.md)
 - [A former member could not lend a value that had been moved](moved-value-on-a-former-member.md)
@@ -547,6 +553,7 @@
 - [Prefix deletes that followed each other kept batches out](prefix-deletes-starve-batches.md)
 - [A read of an often moved value broke off](read-of-an-often-moved-value-breaks.md)
 - [A leader panicked when a round of ageing fell due beside a prefix delete](round-of-ageing-panics.md)
+- [A save in a batch was stored whole](saves-in-a-batch-stored-whole.md)
 - [A stalled disk ended the sweep of intents](stall-ends-sweep-of-intents.md)
 - [A node that had been away sent a prefix delete's step again](step-sent-again-after-an-absence.md)
 - [After a power cut, a key had another key's deleted value](torn-batch-takes-dead-value.md)
@@ -581,6 +588,7 @@
 - [An old disk from before `finish-upgrade` was turned away for good](old-disk-from-before-the-seal.md)
 - [A node on an old disk was neither linked to nor turned away](old-disk-neither-linked-nor-ended.md)
 - [A slightly old copy of a drive filled its node for good](old-drive-fills-its-node.md)
+- [A very old copy of a full drive left no room for its repair](old-drive-leaves-no-room-for-its-repair.md)
 - [An old copy of a single node displaced the cluster that grew from it](old-lone-disk-displaces-range.md)
 - [An old wait took the guard off a key's next value](old-wait-unguards-a-move.md)
 - [A parked replica waited for its trustee, even with no reboot](parked-waits-for-trustee.md)
@@ -620,12 +628,14 @@
 - [A drain with too little room was accepted, and never ended](drain-without-room.md)
 - [A drained node got replicas again](drained-node-gets-replicas-again.md)
 - [A drained node gets replicas again (open)](drained-node-gets-replicas.md)
+- [A drive that was slow, or kept hanging, was never given up](dying-drive-counts-as-healthy.md)
 - [Just after founding, `status` said that keys were unavailable](first-status-says-unavailable.md)
 - [A full node kept a small range, whose puts got 507 for minutes](full-node-keeps-a-range-that-waits-to-merge.md)
 - [The status was healthy as a node that was far behind got its votes back](healthy-as-votes-come-back.md)
 - [The status said HEALTHY beside a dead replica](healthy-beside-dead-replica.md)
 - [`status --check` passed while the loss of a zone would stop ranges](healthy-is-no-gate-for-a-zone.md)
 - [A late split left a replica that blocked another range's copy](late-split-leaves-a-replica.md)
+- [While a lost drive was being repaired, no other member of its node's ranges could be drained or stopped](lost-drive-holds-up-all-drains.md)
 - [A lost zone filled the other two](lost-zone-fills-the-others.md)
 - [A merge of incomplete copies brought back deleted keys and destroyed versions](merge-brings-back-what-was-deleted.md)
 - [A merge of the index under a snapshot took a node past its capacity](merge-doubles-index-under-a-snapshot.md)
@@ -645,6 +655,7 @@
 - [Requests for a range with no leader kept a node from finding the next range](route-inquiry-starves.md)
 - [The client followed routes into another cluster](routes-into-another-cluster.md)
 - [A range stayed short of a member among drained nodes](short-range-among-drained-nodes.md)
+- [Placement moved a small range back and forth for ever](slow-move-for-a-merge-is-undone.md)
 - [A range that split during two starts on bare mount points never served again](split-names-empty-folders.md)
 - [Reads led to a split that could not commit, and a restart then stopped them](split-waits-in-the-log.md)
 - [Splits and merges put off the expiry of receipts](splits-put-off-ageing.md)
@@ -681,6 +692,7 @@
 - [A zeroed or cut journal went unseen](journal-damage-goes-unseen.md)
 - [After a reboot, the loss of the log's last entries went unseen](journal-end-lost-unseen.md)
 - [A range stayed unavailable, because its relay came in several messages](long-relay-is-judged-in-pieces.md)
+- [A node that had lost its index's checkpoint refused its own drives](lost-checkpoint-disowns-drives.md)
 - [`recover` broke large values that it didn't name, and `verify` said OK](lost-pieces-went-unseen.md)
 - [Cleanup deleted the pieces of a value whose record `recover` had lost](lost-record-took-its-pieces.md)
 - [After its capacity was lowered, a node kept its longer journal](lowered-capacity-keeps-journal.md)
@@ -690,6 +702,7 @@
 - [Racing appends to a value that came in parts got 412, and a refused one applied when it was repeated](racing-edits-of-pieces-get-412.md)
 - [Rows took the room that an empty disk would need](rows-outgrow-an-empty-disk.md)
 - [One lost table of the index kept a full node down for good](salvage-finds-no-room.md)
+- [During a salvage no value moved to a drive, and puts failed](salvage-stops-moves-to-drives.md)
 - [On saturated disks, saves waited for seconds, and failed](saturated-cluster-fails-saves.md)
 - [The scrub read a base once for each version, and never reached damage](scrub-rereads-a-base.md)
 - [A second disk of the only host stayed empty](second-disk-stays-empty.md)
@@ -705,6 +718,7 @@
 
 ## Replication, links and load
 
+- [One bad sector made a node remove a cold file with intact values](bad-sector-removes-a-cold-file.md)
 - [Broken links held up a move for good, and could stop its range](broken-links-hold-a-move.md)
 - [A catch-up delayed its own pings, and never ended](catch-up-chokes-its-link.md)
 - [The status overestimated a catch-up while new keys took all of the disks](catch-up-of-new-keys-is-overestimated.md)
@@ -759,6 +773,7 @@
 - [A restarted leader took no writes under a rule while the system range was down](restarted-leader-needs-the-system-range.md)
 - [A node that restarted while placement was down refused every stored key](restarted-node-knows-no-majority.md)
 - [A lost drive that came back whole filled its node for good](returned-drive-fills-its-node.md)
+- [One shared connection could take all of a node's seats](shared-connection-takes-every-seat.md)
 - [A leader's 504 took 8 s to reach the client](slow-504-from-a-sound-leader.md)
 - [One slow bad sector took a drive away again and again](slow-bad-sector-is-never-repaired.md)
 - [800 slow uploads shut a node for everyone](slow-clients-shut-a-node.md)
@@ -770,20 +785,24 @@
 - [A leader whose disk stalled during a move held saves for 2 s](stall-during-a-move-holds-saves.md)
 - [A leader whose disk stalled kept its ranges until the stall ended](stall-goes-unproven.md)
 - [A disk that stalled still held some saves for the whole stall](stall-holds-saves-for-a-second.md)
+- [Nodes that stopped together could miss their last checkpoints](stopping-nodes-keep-each-other-busy.md)
 - [A node of another cluster had a single node written off](stranger-writes-off-single-node.md)
 - [A short overload became an outage that did not end](surge-never-ends.md)
 - [Three kinds of machine ended a node, and it didn't say why](unnamed-needs-of-a-machine.md)
 - [A node that had not rebooted made expiry follow a leap](unrebooted-node-brings-back-a-later-time.md)
 - [`cp -r` stored nothing through a slow uplink](uploads-on-a-slow-link.md)
+- [A client sent a busy leader's writes through other nodes](writes-go-round-a-busy-leader.md)
 
 ## Single requests
 
 - [A delete ignored its body](delete-ignores-its-body.md)
+- [A get said that a value was unreadable, just as its only holder restarted](get-beside-a-restart-says-unreadable.md)
 - [`get KEY /dev/stdout >> FILE` emptied the file](get-to-dev-stdout-empties-the-file.md)
 - [An edit whose caller was gone held up its key](gone-edit-voids-its-round.md)
 - [A range waited for a dead node that had no vote](inquiry-keeps-a-stale-answer.md)
 - [A reader's keep-alive kept a purged key's name](keep-alive-kept-a-name.md)
 - [A large conditional put voided itself](large-conditional-put-voids-itself.md)
+- [The loss of one drive stopped a cluster's puts](lost-drive-stops-puts.md)
 - [With 100 million keys, answers seemed to take 29 s](many-keys-answer-late.md)
 - [Overwrites alone got 507 for seconds at a time](overwrites-alone-get-507.md)
 - [A part's HEAD got 200 where its GET got 206](part-head-lacks-206.md)
