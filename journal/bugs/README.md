@@ -241,6 +241,7 @@
 - [`recover` gave up nodes that had answered it with an error](recover-guard-takes-errors-for-death.md)
 - [`recover` brought a revoked access key back, and didn't say that it might](recover-is-silent-on-revoked-keys.md)
 - [`recover` lost one of two values that had been moved to the same name](recover-leaves-two-values-for-one-name.md)
+- [`recover` named, but lost, a value that had returned to an earlier name (open)](recover-names-but-loses-a-value-that-returned-to-a-name.md)
 - [`recover` dropped keys that a survivor had, and named none](recover-names-too-few-keys.md)
 - [A rule that `recover` brought back deleted keys](recover-revives-a-rule.md)
 - [`recover` undid a rule that keeps history, and later saves kept no version](recover-undoes-a-history-rule.md)
@@ -307,6 +308,7 @@
 - [`since=now` gave keys, and `watch` then ended](since-now-gives-keys.md)
 - [`cp -r` of tiny values to a slow disk was broken off](slow-cp-of-tiny-values-broke-off.md)
 - [A slow download was broken off, and a silent one outlasted its deadline](streams-miss-deadline-and-read-ahead.md)
+- [The TypeScript client acknowledged saves that lost their text](typescript-saves-lose-their-text.md)
 - [`watch` ended when its first listing broke off](watch-ends-when-a-listing-breaks.md)
 
 ## Versions, rules and expiry

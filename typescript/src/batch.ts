@@ -1,12 +1,7 @@
 import { type Bytes, type Value, join, toBytes } from "./bytes.js";
 import { editsBetween } from "./edits.js";
+import { type Saved, storedIn } from "./saved.js";
 import type { Attributes } from "./scan.js";
-
-/** A value with its version, as `get`, `put` and `save` give it. */
-export interface Saved {
-  readonly version: string;
-  readonly value: Bytes;
-}
 
 export interface Condition {
   /** Only if the key still has this version. */
@@ -36,16 +31,16 @@ export function encodeBatch(operations: Operation[]): Bytes {
 function encode(operation: Operation): Value[] {
   if ("save" in operation) {
     const { save, base, value } = operation;
-    return withBytes({ edit: save, if_match: base.version }, editsBetween(base.value, toBytes(value)));
+    return withBytes({ edit: save, if_match: base.version }, editsBetween(storedIn(base), toBytes(value)));
   }
   // A field that the node doesn't know gets a refusal, so a misspelt condition is not dropped.
   const { ifVersion, ifAbsent, fromVersion, value, contentType, attributes, ...names } = operation as Condition &
     Metadata & { fromVersion?: string; value?: Value };
   const line = { ...names, if_match: ifVersion, if_none_match: ifAbsent ? "*" : undefined, from_match: fromVersion };
-  if (value === undefined) return [`${JSON.stringify(line)}\n`];
+  if (!("put" in operation)) return [`${JSON.stringify(line)}\n`];
   return withBytes(
     { ...line, attributes: { ...attributes, ...(contentType && { "content-type": contentType }) } },
-    value,
+    value!,
   );
 }
 

@@ -5,7 +5,10 @@ export type Value = string | Uint8Array;
 
 /** Always a copy, since a caller may change its array while an attempt is under way. */
 export function toBytes(value: Value): Bytes {
-  return typeof value === "string" ? new TextEncoder().encode(value) : new Uint8Array(value);
+  if (typeof value === "string") return new TextEncoder().encode(value);
+  // The constructor would make an empty array of a Blob, or of `undefined`.
+  if (!(value instanceof Uint8Array)) throw new TypeError("a value must be a string or a Uint8Array");
+  return new Uint8Array(value);
 }
 
 /** Keeps a byte order mark, and throws a `TypeError` for what is not UTF-8. So the text gives the same bytes again. */

@@ -1,7 +1,8 @@
-import { type Condition, type Metadata, type Operation, type Saved, encodeBatch } from "./batch.js";
+import { type Condition, type Metadata, type Operation, encodeBatch } from "./batch.js";
 import { type Value, toBytes, toText } from "./bytes.js";
 import { editsBetween } from "./edits.js";
 import { Refused } from "./errors.js";
+import { type Saved, saved, storedIn } from "./saved.js";
 import {
   type Attributes,
   type Deleted,
@@ -49,8 +50,9 @@ export class Client {
   }
 
   /** Gives nothing if the key has no value. */
-  get(key: string, options: ReadOptions = {}): Promise<(Head & Saved) | undefined> {
-    return this.read("GET", key, options);
+  async get(key: string, options: ReadOptions = {}): Promise<(Head & Saved) | undefined> {
+    const found = await this.read("GET", key, options);
+    return found && { ...found, ...saved(found.version, found.value) };
   }
 
   async head(key: string, options: ReadOptions = {}): Promise<Head | undefined> {
@@ -66,7 +68,7 @@ export class Client {
       "oncekv-expires": options.expires,
     };
     const body = toBytes(value);
-    return { version: await this.store({ method: "PUT", path: pathOf(key), headers, body }, options), value: body };
+    return saved(await this.store({ method: "PUT", path: pathOf(key), headers, body }, options), body);
   }
 
   /**
@@ -76,8 +78,8 @@ export class Client {
   async save(key: string, base: Saved, value: Value, options: WriteOptions = {}): Promise<Saved> {
     const next = toBytes(value);
     const headers = { ...conditionOf({ ifVersion: base.version }), "content-type": "application/vnd.oncekv.edits" };
-    const body = editsBetween(base.value, next);
-    return { version: await this.store({ method: "PATCH", path: pathOf(key), headers, body }, options), value: next };
+    const body = editsBetween(storedIn(base), next);
+    return saved(await this.store({ method: "PATCH", path: pathOf(key), headers, body }, options), next);
   }
 
   /** Succeeds also if the key was absent. */
@@ -161,7 +163,7 @@ function conditionOf({ ifVersion, ifAbsent }: Condition) {
 
 /** Slashes are escaped too, or `fetch` would resolve a key's `.` and `..` as a path's. */
 function pathOf(key: string): string {
-  if (["", ".", ".."].includes(key)) throw new TypeError(`no URL can name the key "${key}"`);
+  if (typeof key !== "string" || ["", ".", ".."].includes(key)) throw new TypeError(`no URL can name the key "${key}"`);
   return `/v1/kv/${encodeURIComponent(key)}`;
 }
 

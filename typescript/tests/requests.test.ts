@@ -39,6 +39,20 @@ test("a failed condition names the current version, and a batch's key", async ()
   assert.deepEqual([await textOf("guarded"), await client.get("beside")], ["2", undefined]);
 });
 
+test("what is no value, key or base is refused, and a base that is changed in place is saved", async () => {
+  const base = await client.put("typed", "text");
+  for (const wrong of [new Blob(["other"]), undefined, 5, new Uint16Array(1)] as never[]) {
+    await assert.rejects(client.put("typed", wrong), TypeError);
+    await assert.rejects(client.batch([{ put: "typed", value: wrong }]), TypeError);
+    await assert.rejects(client.put(wrong, "other"), TypeError);
+  }
+  await assert.rejects(client.save("typed", { ...base, value: new Uint8Array(4) }, "other"), TypeError);
+  await assert.rejects(client.save("typed", (await client.head("typed")) as never, "other"), TypeError);
+  base.value[0] = "n".charCodeAt(0);
+  await client.save("typed", { ...base }, base.value);
+  assert.equal(await textOf("typed"), "next");
+});
+
 test("saves give the new value, whatever has changed", async () => {
   const phrases = [0, 1, 40, 100, 1000].map((size) => randomBytes(size)).concat(Buffer.alloc(200));
   let base = await client.put("edited", "");
