@@ -62,4 +62,6 @@ From second 40 to 155 of the first run, with the cut and the return, the p99 was
 **The loop.** It runs two thirds of the time at 40,000, and is full at 80,000, while two fifths of all cores are idle. A get takes as long as a put, since both wait for its turns. A node that leads almost nothing still has its loop 45 to 55% busy.
 Its profile on these machines is flat: copying memory and being woken are the only items over 3%. [Two earlier attempts](loop.md) found the same. Not tried here: the guided build, and two nodes on each machine.
 
-Not run on twelve machines: a machine that is destroyed, clients that know their zone, and a run of five minutes.
+## A machine is lost for good
+
+How long do its ranges have two voters, and what does their repair do to the p99, with clients that know their zone?
