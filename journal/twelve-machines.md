@@ -65,3 +65,15 @@ Its profile on these machines is flat: copying memory and being woken are the on
 ## A machine is lost for good
 
 How long do its ranges have two voters, and what does their repair do to the p99, with clients that know their zone?
+One run of the same build, at 40,000 a second. These machines lost twice as many cores to other tenants, 2.2 of eight on average, so only its own stretches compare.
+
+| Seconds from the loss | Put p50 and p99, ms | Slowest | Stored by all nodes, MB/s | |
+|---|---|---|---|---|
+| The 37 before | 25 and 199 | 1,205 | 66 | |
+| 2 to 42 | 32 and 244 | 845 | 160 to 280 | No new base gets deltas [while a member is down](damaged-bases.md) |
+| 42 to 57 | 37 and **2,241** | 12,447 | | Stand-ins joined. Writes waited for their ranges' changes, which was not traced further |
+| 57 to 117 | 23 and 211 | 1,009 | 75 | |
+
+No request failed. Going by the stored bytes, ranges had three voters again within a minute. But the stand-ins' arrival cost a p99 of seconds, where the goal is 100 ms. The run ended before `repair.after`, so `verify` found the lost node's replicas unchecked.
+
+Not run on twelve machines: a run of five minutes, and a count of the bytes between zones.

@@ -84,7 +84,7 @@ async fn a_crowd_of_requests_takes_a_few_connections_from_its_very_start() {
     put_at_once(&builder(&node.address).build().unwrap(), 2000).await;
     // Four for the first requests, four shared ones, and a probe's. The plain ones are used while the others open.
     let [connections, shared_puts] = [&node.most_connections, &node.shared_puts].map(|count| count.load(Relaxed));
-    assert!(connections <= 9 && shared_puts >= 1900, "{connections} connections, {shared_puts} shared puts");
+    assert!(connections <= 9 && shared_puts >= 1990, "{connections} connections, {shared_puts} shared puts");
 }
 
 #[tokio::test]

@@ -68,11 +68,11 @@ fn no_save_waits_for_a_tick_when_a_node_is_killed() {
 }
 
 #[test]
-fn pauses_of_up_to_100_ms_under_load_cause_no_election() {
+fn pauses_of_up_to_150_ms_under_load_cause_no_election() {
     tell(many_ranges(), |cluster| {
         spread(cluster);
         for turn in 0..40 {
-            let time = cluster.dice.within(ms(20)..ms(100));
+            let time = cluster.dice.within(ms(20)..ms(150));
             cluster.after(ms(150) * turn, move |cluster| cluster.pause(turn as usize % 5, time, false));
         }
         (0..3).for_each(|_| _ = slowest_save(cluster, &[0, 1, 2, 3, 4]));

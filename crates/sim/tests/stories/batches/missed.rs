@@ -146,6 +146,7 @@ fn only_log_a_move(next_value: Option<&'static str>) {
         [leader, other].into_iter().for_each(|node| cluster.kill(node));
         assert_eq!(cluster.retained(behind), 0);
         assert!(lose(cluster, [leader, other]).contains(&key(to)));
+        cluster.sleep(secs(10));
         let next = next_value.map(|next| Value::new(next.into()).fingerprint());
         assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [next, value]);
     });
