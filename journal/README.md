@@ -156,6 +156,7 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | [Wake-ups](wake-ups.md) | Reads share their calls, an idle loop delivers its own effects, and requests gather only if asked to |
 | [Rooflines](rooflines.md) | Our code bounds the goals flat out, and wake-ups those at part load. Why an edit had become dearer |
 | [What a value's bytes cost](cost-of-bytes.md) | Each change's gain for large values, with TLS and S3, and what is left |
+| [The guided build](guided-build.md) | What a profile gains for each load |
 | [A pool of huge pages](value-pool.md) | Large values and the disk's buffers share one stretch of memory, which shows no old byte |
 | [One hash for three logs](one-hash.md) | The node that a value first reaches hashes it for all replicas |
 | [Lending pages to the socket](lent-pages.md) | Plain links copy no large value, and a page stays as it is until its receiver has read it |

@@ -45,7 +45,7 @@ Single runs of 3 s on the EPYC, in puts a second.
 | 150 KB, 256 calls, three nodes on eight cores, stand-ins | 7,900; 8,950 | 10,970; 12,510 | Those are without the links' threads. With them it fell to 11,520 |
 
 So the links move only when a thread *runs* for 90% of the time. The first rule counted its waits for a core too, and caused that fall. In those runs the threads ran
-for 80 to 86% where moving hurt, and 95 to 100% where it helped. The new rule has not been timed.
+for 80 to 86% where moving hurt, and 95 to 100% where it helped. The new rule was timed only with all else.
 
 One caller got 573 saves a second for 0.6.0's 604 on the EPYC, in one run. On the Xeon, by turns, it got 207 to 214 for 203, and 196 with these changes off.
 Under 1,000 callers and then values of up to 16 MB, the largest node peaked at 369 MiB, and at 445 in 0.6.0.
@@ -65,7 +65,7 @@ Under 1,000 callers and then values of up to 16 MB, the largest node peaked at 3
 
 ## What is left
 
-The goals were 0.55 at 150 KB, 0.5 at 1 MB, and 0.75 with TLS, through S3 and for gets. These builds miss all, and a profile was expected to give only 0.92.
+The goals were 0.55 at 150 KB, 0.5 at 1 MB, and 0.75 with TLS, through S3 and for gets. These builds miss all, and so does [the guided one](guided-build.md).
 
 | Percent of the samples on the Xeon | 0.6.0, 150 KB | Now | 0.6.0, 1 MB | Now | Gets, now |
 |---|---|---|---|---|---|
