@@ -765,6 +765,7 @@
 - [Several crowds at once took a node past 512 MiB](mixed-crowd-memory.md)
 - [One broken link stopped every wide scan, and the writes through its ends](one-broken-link.md)
 - [Beside a dead node, a replica with no room to catch up stopped its range (reads fixed, deletes open)](partial-copy-and-a-dead-node.md)
+- [A promotion called a copy whole, though `recover` had lost its plan](promotion-with-no-plan-claims-a-whole-copy.md)
 - [A listing made an object unwritable](range-ends-just-after-a-key.md)
 - [A range could miss a stop of all nodes](range-misses-a-stop.md)
 - [A former node had the cluster's only node written off](real-node-written-off.md)

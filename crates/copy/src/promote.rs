@@ -51,9 +51,9 @@ pub(crate) async fn promote_if<T: Transport>(
             (None, Some(source)) => {
                 begin(target, &notes, source, 0, |plan| plan.state = State::Promoting).await.map(drop)
             }
-            // A switch has locked it, and has not ended.
+            // A switch has locked it and has not ended, or `recover` has lost its plan. Nothing tells which.
             (None, None) if target.settings().await?.copy_of.is_some() => {
-                return target.unlock(None).await.map(|()| Promotion { progress: None, is_whole: true });
+                return target.unlock(None).await.map(|()| Promotion { progress: None, is_whole: false });
             }
             (None, None) => Err(Error::Unfit("the target has no copy of exactly this prefix")),
             (Some(plan), _) if plan.note.state == State::Promoted => {
