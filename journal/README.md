@@ -144,7 +144,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 
 ## Checks and measurements
 
-These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/sizing.md) have the current figures.
+These record runs. [Performance](../docs/internals/benchmarks.md) and [Sizing](../docs/sizing.md) have the current figures.
 
 | Entry | What it records |
 |---|---|
@@ -170,5 +170,5 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | [A benchmark at full size](full-size.md) | Phantom values, and copies of one aged layout |
 | [The fifth release's figures](fifth-release-figures.md) | The runs behind the manual of 0.5.0, beside 0.4.0 |
 | [The third release's figures](third-release-figures.md) | The runs behind the manual of 0.3.0, beside 0.2.0 and etcd |
-| [The second release's figures](second-release-figures.md) | Every run behind the manual of 0.2.0: also scans, interfaces, purges, large nodes and other stores. **Partly superseded** by [Performance](../docs/performance.md) |
+| [The second release's figures](second-release-figures.md) | Every run behind the manual of 0.2.0: also scans, interfaces, purges, large nodes and other stores. **Partly superseded** by [Performance](../docs/internals/benchmarks.md) |
 | [The first release's figures](first-release-figures.md) | Every run behind the manual of 0.1.0. **Superseded** |

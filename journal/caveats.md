@@ -47,7 +47,7 @@ A delta's base has two copies while a voter has been away for 50 s. That stays: 
 | Any error of a read; `TooManyVersions`, a mismatch or `TooLarge` with no cause | `causes.rs` asks for the cause, and `TooLarge` fails the run. `Unavailable`, `Overloaded` and `Unreadable` are still bounded only by the checks of progress |
 | Any stamp for a key that had been in a batch | Two for each version |
 | Only a command's first answer was ever lost | `lost_answers.rs` spoils each in turn, for every call too |
-| Any 410 | The simulator asks for a cause, with [wide excuses](../docs/simulator.md). So does the soak, unless an earlier release takes part |
+| Any 410 | The simulator asks for a cause, with [wide excuses](../docs/internals/simulator.md). So does the soak, unless an earlier release takes part |
 | Any written-off folder was erased | `written off` asks for a cause. It first failed in seed 2002893, where a node had gone down as it joined, and the upgrade had rightly gone on without it |
 | `old_format`, any number of times | Not in answer to an attempt that was sent once every node had the format |
 

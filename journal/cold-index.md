@@ -1,7 +1,7 @@
 # A full node in 2 GiB
 
 **The problem.** With 100 million keys, a fifth of the index fits in memory. Release 0.4.0 then takes 10,400 to 13,400 puts a second, or 5,000 to 6,600 beside as many gets.
-The goal is 20,000, or 10,000 of each, with a p99 under 50 ms. [Sizing](../docs/sizing.md#100-million-keys) has the figures.
+The goal is 20,000, or 10,000 of each, with a p99 under 50 ms. [Sizing](../docs/internals/scale.md#100-million-keys) has the figures.
 
 ## The roofline
 

@@ -115,7 +115,7 @@ From there to `7061d9f`:
 
 Each commit was timed beside the release, on a fresh VM with 32 AMD EPYC cores that did nothing else.
 The builds took turns, the release first, three times each and with no warm-up. Each turn ran every case on a fresh cluster, in the order of the tables.
-[Performance](../docs/performance.md#method) describes the disks and the terms.
+[Performance](../docs/internals/benchmarks.md#method) describes the disks and the terms.
 
 ```sh
 cargo build --release --locked -p oncekv    # in a checkout of each commit; OLD is that of 071e396

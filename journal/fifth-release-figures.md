@@ -1,6 +1,6 @@
 # The fifth release's figures
 
-Every run behind [Performance](../docs/performance.md) for 0.5.0, which has the method and the terms. Cells give the runs in their order.
+Every run behind [Performance](../docs/internals/benchmarks.md) for 0.5.0, which has the method and the terms. Cells give the runs in their order.
 
 ## At `317bd815`
 

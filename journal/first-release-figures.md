@@ -1,6 +1,6 @@
 # The figures of release 0.1.0
 
-Every run behind the first release's manual, kept for comparison. Today's figures are in [Performance](../docs/performance.md) and
+Every run behind the first release's manual, kept for comparison. Today's figures are in [Performance](../docs/internals/benchmarks.md) and
 [Sizing](../docs/sizing.md).
 
 ## Method
@@ -103,7 +103,7 @@ due. Each cell is `documents` / `drafts`, in ms, and is the worse of two runs; `
 | Its worst single second, but for the two after the kill | | 73 / 98 | 54 / 55 | |
 
 A killed process's peers see its connections close at once. A machine that falls silent takes longer to
-notice: see [Testing](../docs/testing.md#failover-times).
+notice: see [Testing](../docs/internals/testing.md#failover-times).
 
 ## Cold scans
 
@@ -167,7 +167,7 @@ All †, with uniform keys, 75% full, for 20 to 110 s. The case is `NAME-uniform
 - The runs marked * are from the same busy spell as in [Steady state](#steady-state).
 - Values of 16 KiB or less are held by the cap on operations, as each overwrite takes nearly one.
 - Values of 1 to 4 KB are padded to a block. They take twice their size, so they can't fill a disk to 75%.
-- With `large`, uploads [wait their turn](../docs/http.md#waiting-for-memory). 32 of them at once take 1.9 s at the disk's speed.
+- With `large`, uploads [wait their turn](../docs/internals/memory.md#waiting-for-memory). 32 of them at once take 1.9 s at the disk's speed.
 
 ## Each interface
 
@@ -263,7 +263,7 @@ sudo bench/run.py loss-120 --disk-gib 0.25 --disk-mib-s 4 --rate 1500           
 ```
 
 With `--endpoint`, start an empty cluster first, with `repair.after = "10s"`. For 120 nodes on one machine, first raise
-[`fs.aio-max-nr`](../docs/configuration.md#the-data-folder) to 100,000: at its default, nodes exit once heavy reads begin.
+[`fs.aio-max-nr`](../docs/configuration.md#the-data-directory) to 100,000: at its default, nodes exit once heavy reads begin.
 
 ## Throughput as nodes are added
 

@@ -9,4 +9,4 @@
 | The small nodes have a capacity to match | With the full one they kept so much free that 100 copies overfilled the disk |
 | A key's copies are its neighbours | At first each copy had a prefix of its own, so all fell into the last range. Splitting that took 4 of the 5.5 minutes for 10 million keys. Now it takes 3 minutes in all. The price is that the index is a third smaller, presumably since neighbours are alike |
 
-It has run with 100 million keys, in 23 GB. That showed what [a clean stop of all nodes](bugs/full-stop-compares-every-key.md) cost, and that [copies starved the log](bugs/copies-starve-sound-replicas.md). [Sizing](../docs/sizing.md#aged-nodes-of-any-size) has the figures.
+It has run with 100 million keys, in 23 GB. That showed what [a clean stop of all nodes](bugs/full-stop-compares-every-key.md) cost, and that [copies starved the log](bugs/copies-starve-sound-replicas.md). [Sizing](../docs/internals/scale.md#aged-nodes-of-any-size) has the figures.

@@ -141,7 +141,7 @@ Each time the operator has told the others that X's folder is out of use, and on
 
 The same holds for time. A node that was frozen with its clock, or cut off while it ran, has seen nothing that a brief restart would not show.
 
-So the preview and [the manual](../docs/faults.md#what-you-vouch-for) state these two conditions, and that erasing the lost folders replaces both.
+So the preview and [the manual](../docs/internals/faults.md#what-you-vouch-for) state these two conditions, and that erasing the lost folders replaces both.
 
 ## Merging incomplete copies
 

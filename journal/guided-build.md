@@ -12,7 +12,7 @@ The counters' files have a format for each LLVM. An older `llvm-profdata` that c
 
 ## What it gains
 
-[Performance](../docs/performance.md#cpu) has each build's share of 0.6.0's CPU. These are their quotients. The two ran on different VMs, so allow ±0.06.
+[Performance](../docs/internals/benchmarks.md#cpu) has each build's share of 0.6.0's CPU. These are their quotients. The two ran on different VMs, so allow ±0.06.
 
 | Load | Guided, as a share of plain |
 |---|---|

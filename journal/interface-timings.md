@@ -71,7 +71,7 @@ in the first round. This was found by reading.
 ## Release 0.3.0 beside 0.2.0
 
 `bench/features.py` ran three times on each of `8ca5414` and `fd8cc3f`, in turn, on five cores of a machine at a load of 60 to 115.
-[What each interface costs](../docs/interfaces.md) has the method and the medians of the newer one. These are the three runs, in milliseconds.
+[What each interface costs](../docs/internals/interfaces.md) has the method and the medians of the newer one. These are the three runs, in milliseconds.
 
 | | 0.2.0 | 0.3.0 |
 |---|---|---|

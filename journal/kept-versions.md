@@ -46,7 +46,7 @@ A version takes over its item's slots. One that the next value doesn't need just
 | A purge rewrote every delta, which would make a history ten times as large | It spares those whose base is itself a kept version |
 | Of two completions of an upload that overlap, the earlier is now kept, and the later's leftover runs are its pieces | No run is pruned while two manifests of a bundle differ |
 
-[The manual](../docs/versions.md#what-versions-cost) has the figures. A version of a 40 KB draft stores 1.8 KB. A save writes 6.9 KB in place of 4.1, though no value is written twice. What that is made of has not been measured.
+[The manual](../docs/internals/versions.md#what-versions-cost) has the figures. A version of a 40 KB draft stores 1.8 KB. A save writes 6.9 KB in place of 4.1, though no value is written twice. What that is made of has not been measured.
 The index has more rows to write, and a store that only grows fills new files with zeros first.
 
 ## The check

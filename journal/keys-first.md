@@ -23,7 +23,7 @@ The values came through the loop that repairs damage. A model, five stories and 
 ## The design
 
 Every repair in format 5 has two steps, with an order for each. `StandIn` takes no copy slot. `Fill` takes one, as the whole move used to. The absent member stays until the fill has
-ended. [The protocol](../docs/protocol.md#so-that-a-vote-needs-no-values) has the four rules, and the model loses a value without each.
+ended. [The protocol](../docs/internals/protocol.md#so-that-a-vote-needs-no-values) has the four rules, and the model loses a value without each.
 
 - **No shortcut for small ranges.** An ordinary move would save a second there, but the simulator's ranges are all small, and would never have met the new path.
 - **A stand-in takes a delta without its base.** Each is then on two disks, though not the same two. Fetching the base first would make a repair out of the first save of every draft.

@@ -1,6 +1,6 @@
 # One node with 100 million keys
 
-[Sizing](../docs/sizing.md#100-million-keys) has the current figures. They come from [the run under a real limit](#under-a-real-limit-of-2-gib); the
+[Sizing](../docs/internals/scale.md#100-million-keys) has the current figures. They come from [the run under a real limit](#under-a-real-limit-of-2-gib); the
 sections before that are about release 0.1.0.
 
 ## The goal

@@ -50,6 +50,6 @@ Fewer than 4,096 requests at once would save more, but that many slow uploads wo
 | One ledger for all who allocate | Not built. It would miss the allocator's waste and the libraries' buffers, which were the largest items |
 | **The bases get what the rest leaves of 440 MiB, by the kernel's count** | Kept. They are the one large item that can go at once, and the one that is worth more when memory is spare |
 
-With that, the largest node reached 486 MiB in the cases of [Performance](../docs/performance.md), and 436 on 24 machines.
+With that, the largest node reached 486 MiB in the cases of [Performance](../docs/internals/benchmarks.md), and 436 on 24 machines.
 
 That is not a proof. The bases can give 96 MiB, and a crowd that fills every other limit at once would take more. [A later fix](bugs/mixed-crowd-memory.md) makes the allocator, bodies and idle scans give way too.

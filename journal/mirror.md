@@ -36,7 +36,7 @@ A delta or an edit travels alone if the target has its base. A save of a 47 KB d
 
 ## Lag
 
-[The manual](../docs/mirror.md#what-it-costs) has one run of each load, at `3d13832b`. The goal of 5 s at 70% load held at the median, and not at the worst. The lag that the mirror
+[The manual](../docs/internals/backups.md#what-a-mirror-costs) has one run of each load, at `3d13832b`. The goal of 5 s at 70% load held at the median, and not at the worst. The lag that the mirror
 showed was 2.5 to 3.2 s at the median, and up to 10.3 s. `--jobs 64` changed nothing. Each run ended with only two parts, since a process reads the routes every 10 s, and
 splits a part only between passes. The runs also began with an import's backlog. Which of these made the worst case was not measured.
 

@@ -7,7 +7,7 @@ logic, the *floor*, gets on machines of four cores. The goals were 85% of the fl
 
 ## Runs
 
-[Sizing](../docs/sizing.md#measured-on-separate-machines) has the method. Each group of rows shares its machines, and other groups' differ. Retransmissions
+[Sizing](../docs/internals/scale.md#measured-on-separate-machines) has the method. Each group of rows shares its machines, and other groups' differ. Retransmissions
 are those of the median and the worst client, over the whole run. CPU is the median node's, in cores.
 
 | Nodes; clients | Build | Load | Saves a second, once level | The node's CPU; the machine's | Retransmissions |

@@ -59,7 +59,7 @@ Closing alone would not do, since the next greeting is small and passes. So a li
 is then simply down, and all that follows from that works as it did.
 
 Steady loss is found from how often TCP resends on the control lane. Ping times were rejected for that, since a busy machine makes them late too. A node counts as the
-lossy end only if most of its links are, and at least two. It then counts one more broken link, so it hands over by [the rule for those](../docs/placement.md#broken-links).
+lossy end only if most of its links are, and at least two. It then counts one more broken link, so it hands over by [the rule for those](../docs/internals/placement.md#broken-links).
 
 As a last resort, a leader resigns if it has committed nothing for 4.5 s, and the others have no excuse and make a majority. A large entry gets longer, or one on a slow link would never commit.
 

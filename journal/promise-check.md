@@ -2,7 +2,7 @@
 
 Release 0.3.0 was checked twice, each time with a new client and checker that share no code with it, and are not in this repository.
 The promises were drawn from the project's goals and its manual. In the last check, 20 million attempts at requests under 611 faults gave no
-wrong byte, stale read, lost write or torn scan. The project's own checks are in [docs/testing.md](../docs/testing.md).
+wrong byte, stale read, lost write or torn scan. The project's own checks are in [docs/testing.md](../docs/internals/testing.md).
 
 ## Method
 

@@ -41,7 +41,7 @@ The share is a third, since the third row copied only just 0.27.
 Four busy cores leave three questions open: the pace on 30 nodes, whether a hot range moves meanwhile, and whether 60 nodes get back to 32 peers.
 There, a surge beside the repair only showed that the processors were full. One machine of 32 idle cores can answer all three.
 
-[Sizing](../docs/sizing.md#slow-disks-and-repair) has the figures. The two runs of 30 shared the machine.
+[Sizing](../docs/internals/scale.md#slow-disks-and-repair) has the figures. The two runs of 30 shared the machine.
 
 - The pace was 0.21 to 0.25, where the busy machine had shown 0.32. That counts from when the repair is due. With `repair.after` at 10 s, it includes making the stand-ins, and a tail with
   few copies left. In 15 TB neither would count, but that was not measured.

@@ -1,6 +1,6 @@
 # The second release's figures
 
-The runs behind the manual of 0.2.0. Today's figures are in [Performance](../docs/performance.md), which also explains the terms and the
+The runs behind the manual of 0.2.0. Today's figures are in [Performance](../docs/internals/benchmarks.md), which also explains the terms and the
 commands. Where that page has the same case, it supersedes this one. The speeds of text here were limited by eight shared cores: the
 same release gives about twice as many autosaves on a quiet machine of 32.
 
@@ -93,7 +93,7 @@ Random bytes with uniform keys, from 32 clients, for 30 s. The case is `NAME-uni
 | `shift` | 16 KiB values are thinned out, and then 1 MB values live in the holes | 104 | 1.01 | 602 |
 | `lone` | `documents` from one client; 1 GiB disks | 67 | 1.06 | 6 |
 | `small-uniform-37` | 1 to 4 KB; 1 GiB disks | 14 | 2.25 | 8 |
-| `large` | 2 to 16 MiB, whose uploads [wait their turn](../docs/http.md#waiting-for-memory) | 105 | 1.00 | 4,825 |
+| `large` | 2 to 16 MiB, whose uploads [wait their turn](../docs/internals/memory.md#waiting-for-memory) | 105 | 1.00 | 4,825 |
 
 ## No caps
 

@@ -1,6 +1,6 @@
 # The third release's figures
 
-Every run behind [Performance](../docs/performance.md) for 0.3.0, which has the method and the terms. They are of `fd8cc3f`, beside release 0.2.0 (`8ca5414`), on two
+Every run behind [Performance](../docs/internals/benchmarks.md) for 0.3.0, which has the method and the terms. They are of `fd8cc3f`, beside release 0.2.0 (`8ca5414`), on two
 fresh VMs of 32 cores. Fixes to recovery, splits and joining came after that commit, and were not measured. No run is left out, and cells give the runs in their order.
 
 The host had other tenants, but was quiet. In the worst round the VM's CPUs waited for it 1% of the time. An hour earlier, on a busy host, one build had given 79 to 546 MB/s.

@@ -14,7 +14,7 @@ bytes kept it from the delta coder. Trying every overwrite would read a base for
 | Sketches in the leader's memory | Not built. A file that is saved once an hour, or under a new leader, would find none |
 | **Four marks in the item, and a search for them near their old places** | Kept. Making it reads 128 bytes. A value of the same size is searched for a sixteenth of its length, and one whose size differs by over a quarter not at all |
 
-The sketch adds about 21 bytes to an entry and to a row of the index. [The manual](../docs/compression.md#which-files-gain) has what real
+The sketch adds about 21 bytes to an entry and to a row of the index. [The manual](../docs/internals/compression.md#which-files-gain) has what real
 files gain.
 
 Text gets a new base once its deltas have cost as much as one. That is right for deltas that grow steadily. A zip file's stay about

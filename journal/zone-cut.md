@@ -26,7 +26,7 @@ We had expected the elections to be the trouble. They were not: 41 to 44 failove
 
 | What limited it | How we knew | What we did |
 |---|---|---|
-| The weakest machine's loop was full, while others had a third to spare | Its pings took 50 to 70 ms, and the median node's 10. That is just short of slow | [Strain](../docs/placement.md#slow-nodes). A loop's busy time would not do: it batches, so it is 0.7 busy with ease and 0.9 in trouble |
+| The weakest machine's loop was full, while others had a third to spare | Its pings took 50 to 70 ms, and the median node's 10. That is just short of slow | [Strain](../docs/internals/placement.md#slow-nodes). A loop's busy time would not do: it batches, so it is 0.7 busy with ease and 0.9 in trouble |
 | Free pages went back one by one | A profile | [Fixed](bugs/full-memory-costs-a-quarter.md) |
 | For 50 s after the cut, no base got its first delta | The bytes stored, and a p50 that halved at 50 s | A member doesn't count once its whole zone is silent. That takes the [risk](damaged-bases.md) of a suspension 48 s early. For one node's absence the gain is small, and the rule stays |
 | One range kept five clients' load for a minute | It was moving, and a member that could not keep up kept the move from ending | Such a move is given up after 10 s. Why an idle follower took only 38 of 55 MB/s was not traced |
@@ -55,7 +55,7 @@ The cluster now keeps the rate through the cut, but single clients fall seconds 
 
 ## Bytes between zones in release 0.4.0
 
-For each operation of `autosave`, release 0.4.0 sent 31.5 KB between zones for whole saves, and 5.0 KB for edits. [The manual](../docs/placement.md#traffic-between-zones) has the method, and the figures since.
+For each operation of `autosave`, release 0.4.0 sent 31.5 KB between zones for whole saves, and 5.0 KB for edits. [The manual](../docs/internals/placement.md#traffic-between-zones) has the method, and the figures since.
 
 ## Spacing, and replicas on strained nodes
 
@@ -80,7 +80,7 @@ Only a range whose load comes to its size in five minutes moves. So this won't h
 
 ## The release, and its bounds
 
-The last question was whether the release holds the rate for five minutes with a p99 under 50 ms. [It doesn't](../docs/sizing.md#12-machines-in-three-zones), so we did not go to 120 machines.
+The last question was whether the release holds the rate for five minutes with a p99 under 50 ms. [It doesn't](../docs/internals/scale.md#12-machines-in-three-zones), so we did not go to 120 machines.
 Every node wrote 376 to 956 batches a second. A node resent 2 to 48 packets a second, and a client 4 to 146.
 
 | Goal | What bounds it |
