@@ -1,4 +1,4 @@
-"""The experiment behind docs/backup.md: a backup in parts as nodes are added, and what it costs puts."""
+"""The experiment behind docs/internals/backups.md: a backup in parts as nodes are added, and what it costs puts."""
 
 import csv
 import json

@@ -1,4 +1,4 @@
-"""The experiment behind docs/changes.md: a few changes among many keys, their backup, and readers that wait."""
+"""For docs/internals/changes.md: a few changes among many keys, their backup, and readers that wait."""
 
 import asyncio
 import http.client

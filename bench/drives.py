@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the trials of docs/drives.md: three nodes, each with uncapped flash and four disks that charge for seeks. Needs root."""
+"""For docs/internals/drives.md: three nodes, each with uncapped flash and four disks that charge for seeks. Needs root."""
 
 import argparse
 import csv

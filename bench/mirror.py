@@ -1,4 +1,4 @@
-"""The experiments behind docs/mirror.md: a mirror's lag and bytes, and what it takes from its source's top rate."""
+"""For docs/internals/backups.md: a mirror's lag and bytes, and what it takes from its source's top rate."""
 
 import copy
 import json

@@ -1,4 +1,4 @@
-"""The experiments behind docs/sizing.md: throughput as nodes are added, and the loss of a node under load."""
+"""The experiments behind docs/internals/scale.md: throughput as nodes are added, and the loss of a node under load."""
 
 import csv
 import json

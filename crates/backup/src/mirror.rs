@@ -55,7 +55,7 @@ pub struct Options {
     /// Have a diverged target follow the source again. It first lists what only the target has
     #[arg(long)]
     overwrite: bool,
-    /// Give up what --once --overwrite has listed, or the staged rows that --promote has named
+    /// Give up what --once --overwrite has listed, or the uninstalled changes that --promote has named
     #[arg(long, requires_all = ["losing", "ending"])]
     yes: bool,
     /// With --once, make a promoted target a copy again, as at the end of a drill
@@ -79,7 +79,7 @@ impl Options {
         if self.install_now {
             let keys = oncekv_copy::install_now(&target).await?;
             let text = format_args!(
-                "Installed {}. The target is whole again once the mirror has caught up",
+                "Installed {}. The target is consistent again once the mirror has caught up",
                 counted(keys, "key")
             );
             return cluster.report(serde_json::json!({ "keys": keys }), text);

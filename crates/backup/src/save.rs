@@ -263,7 +263,7 @@ impl Saver<'_> {
         }
         anyhow::ensure!(
             !has_met_install,
-            "a mirror or a restore has not finished installing its rows; let it go on, or promote its copy"
+            "a mirror or a restore has not finished installing its changes; let it go on, or promote its copy"
         );
         anyhow::bail!("the rules for versions and expiry change all the time; try again once they don't")
     }

@@ -1,7 +1,7 @@
 //! Shared connections: many calls of the HTTP API at once on one connection, which are answered in any order.
 //!
 //! A *call* is an HTTP request and its answer. This crate has their frames and heads, and the client's end of a
-//! connection. The node's end is in `oncekv-gate`. `docs/shared-connections.md` describes the protocol.
+//! connection. The node's end is in `oncekv-gate`. `docs/internals/shared-connections.md` describes the protocol.
 
 mod client;
 mod frame;

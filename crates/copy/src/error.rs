@@ -34,7 +34,7 @@ pub enum Error {
     BucketDiffers(oncekv_types::BucketDiffers),
     #[error("only the target has {0} of its values, versions or deletes")]
     WouldLose(u64),
-    #[error("the target has staged much that is newer than its last whole state")]
+    #[error("the target has received much that is newer than its last complete snapshot")]
     MuchStaged,
 }
 

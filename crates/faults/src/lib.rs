@@ -1,6 +1,7 @@
 //! Checks oncekv's promises from outside: real processes, real files, and only the public APIs.
 //!
-//! `docs/testing.md` says what each check covers. Nothing here repeats a request unrecorded, or excuses a wrong answer.
+//! `docs/internals/testing.md` says what each check covers. Nothing here repeats a request unrecorded, or
+//! excuses a wrong answer.
 
 mod audit;
 mod client;

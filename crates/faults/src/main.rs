@@ -1,4 +1,4 @@
-//! The command behind `docs/testing.md`.
+//! The command behind `docs/internals/testing.md`.
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};

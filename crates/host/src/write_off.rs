@@ -60,7 +60,7 @@ fn explain(folder: &Path, mark: &str, reason: &str) -> StaysOut {
     let (shown, mark) = (folder.display(), folder.join(mark));
     StaysOut(format!(
         "{shown} is written off: {reason}. Leave it stopped. It may have data that no other node has, so see \
-         \"Folders that are written off\" in docs/recovery.md before you erase it, run `oncekv rescue`, or delete {}",
+         \"Written-off data directories\" in docs/recovery.md before you erase it, run `oncekv rescue`, or delete {}",
         mark.display()
     ))
 }

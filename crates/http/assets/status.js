@@ -100,7 +100,7 @@ const driveState = (drive) => (drive.is_leaving && drive.state === "up" ? "leavi
 const DRIVE_STEPS = {
   starting: "wait for the node to check it",
   unlabelled: "mount it, or label a new one with oncekv init --drive",
-  foreign: "the drive there is another data folder's, so mount the right one, or erase it",
+  foreign: "the drive there is another data directory's, so mount the right one, or erase it",
   duplicate: "the drive there is a copy of another, so mount the right one, or wipe it",
   replaced: "wait for its values to be repaired",
 };

@@ -56,7 +56,7 @@ impl Omissions {
     pub fn report(&self, is_accepted: impl Fn(Omission) -> bool) -> Result<()> {
         let all = self.counts.lock().expect("nothing panics under this lock");
         all.iter().for_each(|(omission, &count)| warn(omission.describe(count)));
-        ensure!(all.keys().copied().all(is_accepted), "not all was restored; mend that, or accept it with --partial");
+        ensure!(all.keys().copied().all(is_accepted), "not all was restored; fix that, or accept it with --partial");
         Ok(())
     }
 }

@@ -26,8 +26,8 @@ pub fn finding(node: &NodeStatus, drive: &DriveMetrics) -> Option<(String, Optio
             ("nothing with a label is mounted there".into(), Some(format!("mount it; if it is new, then {init}`")))
         }
         Some(DriveProblem::Foreign) => (
-            "the drive there belongs to another data folder".into(),
-            Some(format!("mount the right drive; or, if that folder is gone for good, {init} --erase`")),
+            "the drive there belongs to another data directory".into(),
+            Some(format!("mount the right drive; or, if that directory is gone for good, {init} --erase`")),
         ),
         Some(DriveProblem::Duplicate) => (
             "the drive there is a copy of another in use".into(),

@@ -47,7 +47,7 @@ impl Findings {
             status.nodes.iter().filter(|node| node.up).filter_map(|node| node.metrics.expiry_lag_seconds).max()
         {
             let problem = format!(
-                "Things expire {} late, since the clocks have leapt or most machines have rebooted",
+                "Things expire {} late, since the clocks have jumped or most machines have rebooted",
                 time(seconds)
             );
             findings
@@ -235,7 +235,7 @@ fn unreachable(node: &NodeStatus, health: Health) -> Finding {
 
 fn apart(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
     let others = metrics.apart_from.as_ref()?.join(", ");
-    Some((format!("{name} can't reach {others}, though other nodes can"), Some("mend the network between them".into())))
+    Some((format!("{name} can't reach {others}, though other nodes can"), Some("fix the network between them".into())))
 }
 
 /// The nodes at the other ends of its lossy links, whichever end has found them so.
@@ -344,7 +344,8 @@ fn names_no_peer(node: &NodeStatus) -> Finding {
 }
 
 fn retiring(status: &ClusterStatus, node: &NodeStatus) -> Finding {
-    let problem = format!("The folder that {} had before is let back in until the new one is whole", node.name);
+    let problem =
+        format!("{} has a new disk, and the old one is shut out only once the new one has all the data", node.name);
     let step = "replace no other node until the cluster is healthy".to_string();
     status.retiring.as_ref()?.contains(&node.name).then_some((problem, Some(step)))
 }

@@ -109,7 +109,7 @@ fn verdict(status: &ClusterStatus) -> String {
     }
 }
 
-fn row(status: &ClusterStatus, node: &NodeStatus) -> [String; 10] {
+fn row(status: &ClusterStatus, node: &NodeStatus) -> [String; 11] {
     let disk = &node.metrics.disk;
     let saved = node.metrics.client_bytes_total.map(|put| put + node.metrics.catch_up_bytes_total);
     let ratio = saved.filter(|&saved| saved >= TELLING_BYTES).map(|it| disk.written_bytes_total as f64 / it as f64);
@@ -123,10 +123,12 @@ fn row(status: &ClusterStatus, node: &NodeStatus) -> [String; 10] {
     let if_known = |amount| if status.ranges_uncounted.is_some() { "-".into() } else { bytes(amount) };
     let [live, stored] = [node.live_bytes, node.stored_bytes].map(if_known);
     let [used, capacity] = [node.used_bytes, disk.capacity_bytes].map(bytes);
+    let or_dash = |text: &str| if text.is_empty() { "-" } else { text }.to_owned();
     [
         node.name.clone(),
         state.into(),
-        Some(&*node.metrics.release.name).filter(|name| !name.is_empty()).unwrap_or("-").into(),
+        or_dash(&node.metrics.release.name),
+        or_dash(&node.zone),
         node.replicas.to_string(),
         node.leaders.to_string(),
         live,
@@ -164,9 +166,20 @@ fn render(status: &ClusterStatus) -> String {
         "".into()
     };
     lines.push(format!("\n{}{moving}\n", totals(status)));
-    let header =
-        ["NODE", "STATE", "RELEASE", "REPLICAS", "LEADERS", "LIVE", "STORED", "USED", "CAPACITY", "WRITTEN/SAVED"];
-    lines.push(table(header, 3, status.nodes.iter().map(|node| row(status, node))));
+    let header = [
+        "NODE",
+        "STATE",
+        "RELEASE",
+        "ZONE",
+        "REPLICAS",
+        "LEADERS",
+        "LIVE",
+        "STORED",
+        "USED",
+        "CAPACITY",
+        "WRITTEN/SAVED",
+    ];
+    lines.push(table(header, 4, status.nodes.iter().map(|node| row(status, node))));
     lines.extend(super::drives::render(status).map(|table| format!("\n{table}")));
     lines.join("\n")
 }
@@ -220,7 +233,9 @@ mod tests {
 
     #[test]
     fn a_healthy_cluster_needs_nothing() {
-        insta::assert_snapshot!(render(&healthy()));
+        let mut status = healthy();
+        status.nodes.iter_mut().zip(["a", "b", "c"]).for_each(|(node, zone)| node.zone = zone.into());
+        insta::assert_snapshot!(render(&status));
     }
 
     #[test]
@@ -275,9 +290,9 @@ mod tests {
     fn a_restart_does_not_inflate_the_bytes_written_for_each_saved() {
         let mut node = healthy().nodes.remove(0);
         node.metrics.client_bytes_total = Some(10_000);
-        assert_eq!(row(&healthy(), &node)[9], "-");
+        assert_eq!(row(&healthy(), &node)[10], "-");
         node.metrics.catch_up_bytes_total = 100_000_000;
-        assert_eq!(row(&healthy(), &node)[9], "1.03");
+        assert_eq!(row(&healthy(), &node)[10], "1.03");
     }
 
     #[test]
@@ -308,7 +323,7 @@ mod tests {
         assert_eq!(totals(&status), "At least 10,000 keys and 1.5 GB; 3 unavailable ranges can't be counted");
         status.keys = 0;
         assert_eq!(totals(&status), "Keys and bytes are unknown, as 3 unavailable ranges can't be counted");
-        assert_eq!(row(&status, &status.nodes[0])[5..7], ["-", "-"]);
+        assert_eq!(row(&status, &status.nodes[0])[6..8], ["-", "-"]);
     }
 
     #[test]

@@ -21,10 +21,10 @@ pub struct Options {
     /// For running it before every start: do nothing from this time on (UTC, RFC 3339), or unless the node is a new founder
     #[arg(long, value_name = "TIME")]
     if_new_before: Option<humantime::Timestamp>,
-    /// Instead, label these folders from the setting `drives`, so that the node may use them. It may be running
-    #[arg(long, value_name = "FOLDER", num_args = 1.., conflicts_with = "if_new_before")]
+    /// Instead, label these directories from the setting `drives`, so that the node may use them. It may be running
+    #[arg(long, value_name = "PATH", num_args = 1.., conflicts_with = "if_new_before")]
     drive: Vec<PathBuf>,
-    /// First delete the values that another node or data folder has left on the drive
+    /// First delete the values that another node or data directory has left on the drive
     #[arg(long, requires = "drive")]
     erase: bool,
 }

@@ -7,13 +7,13 @@ use std::path::PathBuf;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The node's data folder. Nothing in it is changed
+    /// The node's data directory. Nothing in it is changed
     dir: PathBuf,
     /// Where its drives are, if not where the node last saw them
-    #[arg(long, value_name = "FOLDER", num_args = 1..)]
+    #[arg(long, value_name = "PATH", num_args = 1..)]
     drive: Vec<PathBuf>,
-    /// Instead of checking, copy into this new folder what is left of the values that a damaged index has lost
-    #[arg(long, value_name = "FOLDER")]
+    /// Instead of checking, copy into this new directory what is left of the values that a damaged index has lost
+    #[arg(long, value_name = "DIR")]
     save_lost: Option<PathBuf>,
 }
 

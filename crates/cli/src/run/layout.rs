@@ -21,10 +21,10 @@ pub struct Layout {
     /// How many nodes. A cluster that has more already keeps them all [default: 3, or as many as it has]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=i64::from(S3_OFFSET)))]
     nodes: Option<u16>,
-    /// How many drives each node has, as the folders DIR/n1-drive1 and so on. A node that has more already keeps them all
+    /// How many drives each node has, as DIR/n1-drive1 and so on. A node that has more already keeps them all
     #[arg(long, value_parser = clap::value_parser!(u8).range(..=MAX_DRIVES as i64))]
     drives: Option<u8>,
-    /// The folder for the nodes' data, settings and logs
+    /// The directory for the nodes' data, settings and logs
     #[arg(long, default_value = "oncekv-data")]
     pub dir: PathBuf,
     /// The first node's HTTP port. S3 is 1000 above it, and peers 2000 [default: 7400, or the one it had]

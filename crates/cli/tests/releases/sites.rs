@@ -1,5 +1,6 @@
 //! An upgrade with everything in use: versions, rules, buckets, backups, a standby and a mirror, all of which the
-//! last release made. They then become copies of this release's kind. docs/testing.md says how to run more seeds.
+//! last release made. They then become copies of this release's kind.
+//! docs/internals/testing.md says how to run more seeds.
 
 use crate::{
     harness::{Ran, until},

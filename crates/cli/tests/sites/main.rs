@@ -1,5 +1,6 @@
 //! A seeded model of two sites and a shelf of backups. It drives the real commands against real clusters, and judges
-//! each outcome by what docs/backup.md and docs/mirror.md promise. docs/testing.md says how to run more seeds.
+//! each outcome by what docs/backup.md and docs/mirror.md promise.
+//! docs/internals/testing.md says how to run more seeds.
 
 mod backup;
 mod bucket;

@@ -1,5 +1,5 @@
 //! Aged nodes of any size on one machine. Their values have a length and a place, and are sent and checked, but
-//! are never stored. See `docs/sizing.md`.
+//! are never stored. See `docs/internals/scale.md`.
 //!
 //! ```sh
 //! cargo run --release -p oncekv-host --features phantom --example full_size -- DIR NODES KEYS [TRIAL]...

@@ -101,7 +101,7 @@ impl Handles {
     pub fn check_folder(&self) -> io::Result<()> {
         match self.folder.inode.is_at(&self.path)? {
             true => Ok(()),
-            false => Err(io::Error::other("the data folder has been deleted, moved or unmounted")),
+            false => Err(io::Error::other("the data directory has been deleted, moved or unmounted")),
         }
     }
 

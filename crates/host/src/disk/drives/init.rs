@@ -21,7 +21,7 @@ use std::{
 /// A running node lets go of a drive that was wiped at its next check.
 const PATIENCE: Duration = Duration::from_secs(4);
 
-/// Returns false if the node can use it as it is. `erase` allows deleting values that this data folder doesn't know.
+/// Returns false if the node can use it as it is. `erase` allows deleting values that this data directory doesn't know.
 pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {
     let shown = path.display();
     let real = |path: &Path| path.canonicalize().or_else(|_| absolute(path)).ok();
@@ -58,7 +58,7 @@ pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {
     let advice = "if `oncekv status` shows that no value on it is needed, add --erase";
     match label.map(|label| label.owner) {
         Some(None) if names.is_empty() => return Ok(false),
-        Some(Some(_)) => ensure!(erase, "{shown} is a drive of another data folder; {advice}"),
+        Some(Some(_)) => ensure!(erase, "{shown} is a drive of another data directory; {advice}"),
         _ => ensure!(erase || names.is_empty(), "{shown} holds values, but no label says whose; {advice}"),
     }
     disk::check_writes_in_place(path)?;
