@@ -26,7 +26,7 @@ An id for each folder in every descriptor would close the same bugs. It would ch
 
 ## What was built
 
-[The protocol](../docs/internals/protocol.md#when-several-folders-were-replaced) lists the rules. The set is the one that `node forget` already kept. Choices that the model leaves open:
+[The protocol](../docs/internals/protocol.md#when-several-directories-were-replaced) lists the rules. The set is the one that `node forget` already kept. Choices that the model leaves open:
 
 - **Where a name's earlier folders are kept.** Each gets a key of its own, written before the node's record is replaced. In the record itself, two blind puts could lose one.
   A cluster in which nothing is replaced writes nothing new.
