@@ -149,6 +149,7 @@ These record runs. [Performance](../docs/internals/benchmarks.md) and [Sizing](.
 | Entry | What it records |
 |---|---|
 | [CI](ci.md) | Where its half hour went, and what runs side by side now |
+| [A short manual](manual.md) | What stayed with the users, what moved to the internals, and how lost facts were found |
 | [The simulator](simulator.md) | Its design, and the bugs that it found |
 | [The front ends in the simulator](front-ends-in-the-simulator.md) | A Tokio runtime for each simulated process, and what that found |
 | [Checking the promises](promise-check.md) | Two checks of release 0.3.0 from outside, with their own clients and checkers, and what earlier checks found |
