@@ -16,6 +16,7 @@ REQUESTS = 'oncekv_http_request_seconds_{}{{operation="{}"}}'
 # Lesser figures are left out.
 LEAST = 0.005
 SLOWEST = 6
+EACH = ("puts", "put p50, ms", "put p99, ms", "slowest put, ms", "mean put, ms", "cores stolen", "packets resent")
 
 
 def lines_of(path: Path) -> list[dict[str, float]]:
@@ -60,6 +61,7 @@ def machine_figures(path: Path, seconds: range) -> Figures:
         "connections accepted": total("tcp_PassiveOpens"),
         "packets sent": total("tcp_OutSegs"),
         "packets resent": total("tcp_RetransSegs"),
+        "MB between zones": total("distant_bytes") / 1e6,
     }
     kinds = ("ran_s:", "waited_for_core_s:", "disk_busy_s:", "oncekv_waited_", "oncekv_overload_")
     figures |= {name: rate for name, rate in rates.items() if name.startswith(kinds)}
@@ -99,11 +101,20 @@ def print_machines(title: str, machines: dict[str, Figures], slowness: str, caus
         print(f"{machine:>6}:", "; ".join(f"{it} {machines[machine].get(it, 0):.2f}" for it in (slowness, *causes)))
 
 
+def table_of(machines: dict[str, Figures]) -> str:
+    rows = (
+        [machine, *(f"{machines[machine][it]:.2f}" if it in machines[machine] else "" for it in EACH)]
+        for machine in sorted(machines, key=lambda it: (it[0], int(it[1:])))
+    )
+    return "".join("\t".join(row) + "\n" for row in (["machine", *EACH], *rows))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="with every machine's results below it")
     parser.add_argument("run", help="the name that the clients gave it")
     parser.add_argument("--stretch", type=int, nargs=2, metavar="UNIX_TIME", help="without it, only the phases")
+    parser.add_argument("--each", type=Path, metavar="FILE", help="gets a line for each machine, with tabs")
     options = parser.parse_args()
     logs = sorted(options.folder.rglob(f"{options.run}/c*.jsonl"))
     print_phases(logs)
@@ -118,6 +129,10 @@ def main() -> None:
         for log in logs
     }
     nodes = {path.stem: machine_figures(path, seconds) for path in options.folder.rglob("n*.counters")}
+    crossed = sum(it["MB between zones"] for it in (clients | nodes).values())
+    print(f"Between zones, with the gets and scans: {crossed * 1e6 / together['puts']:.0f} bytes for each put")
+    if options.each:
+        options.each.write_text(table_of(clients | nodes))
     causes = ("puts", "cores stolen", "cores idle", "cores, oncekv", "packets resent")
     print_machines("Clients", clients, "put p99, ms", causes)
     print_machines("Nodes", nodes, "mean put, ms", (*causes, "ran_s:node", "mean batch, ms"))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One machine's part of a run on many: a node, or a client that autosaves. All speak TLS, in three zones.
+"""One machine's part of a run on many: a node, or a client that autosaves. All speak TLS, and know their zone, of three.
 
 Make the secrets once, with `oncekv secrets` and all the nodes' hosts. Gather each machine's OUT afterwards, for
 `timeline.py` and `breakdown.py`.
@@ -37,8 +37,10 @@ compression.cache = "512MiB"
 """
 
 
-def sample(stack: ExitStack, file: Path, *endpoint: str) -> None:
-    command = (sys.executable, str(Path(__file__).with_name("machine.py")), *endpoint)
+def sample(options: argparse.Namespace, stack: ExitStack, file: Path, *endpoint: str) -> None:
+    hosts = (host for index, host in enumerate(options.hosts) if (index - options.index) % ZONES)
+    distant = (f"{host}:{port}" for host in hosts for port in (7400, 9400))
+    command = (sys.executable, str(Path(__file__).with_name("machine.py")), *endpoint, "--distant", *distant)
     stack.callback(subprocess.Popen(command, stdout=stack.enter_context(file.open("w"))).terminate)
 
 
@@ -49,7 +51,7 @@ def node(options: argparse.Namespace, stack: ExitStack) -> int:
     settings.write_text(SETTINGS.format(zone=index % ZONES, founders=founders, host=host, **vars(options)))
     if index < ZONES:
         subprocess.run((options.binary, "init", f"--config={settings}"), check=True)
-    sample(stack, options.out / f"n{index}.counters", f"https://{host}:7400")
+    sample(options, stack, options.out / f"n{index}.counters", f"https://{host}:7400")
     log = stack.enter_context((options.out / f"n{index}.log").open("w"))
     return subprocess.run((options.binary, "serve", f"--config={settings}"), stderr=log, check=False).returncode
 
@@ -59,11 +61,11 @@ def client(options: argparse.Namespace, stack: ExitStack) -> int:
     folder = options.out / options.run
     folder.mkdir(exist_ok=True)
     name = folder / f"c{options.index}"
-    sample(stack, name.with_suffix(".counters"))
+    sample(options, stack, name.with_suffix(".counters"))
     endpoint = f"https://{options.hosts[options.index % len(options.hosts)]}:7400"
     words = (
         f"bench --keep --json --timeout=60s --endpoint={endpoint} --seed={options.index + 1} --workload=autosave "
-        f"--text={options.text} --steady=10TB --trace={name}.csv {options.bench}"
+        f"--text={options.text} --steady=10TB --trace={name}.csv --client-zone=z{options.index % ZONES} {options.bench}"
     )
     log = stack.enter_context(name.with_suffix(".jsonl").open("w"))
     time.sleep(max(options.at - time.time(), 0))

@@ -7,7 +7,10 @@
 import argparse
 import json
 import os
+import re
+import socket
 import ssl
+import subprocess
 import time
 from collections import defaultdict
 from contextlib import suppress
@@ -16,6 +19,8 @@ from urllib.request import Request, urlopen
 
 CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 TICKS_PER_S = 100
+# Of IPv4, and of TCP with timestamps.
+HEADER_BYTES = 52
 
 
 def machine_counters() -> dict[str, float]:
@@ -44,6 +49,27 @@ def thread_counters() -> dict[str, float]:
     return counters
 
 
+class Traffic:
+    """The IP bytes, both ways, of the connections that this machine has opened to some hosts' servers."""
+
+    def __init__(self, servers: list[str]) -> None:
+        self.servers = {f"{socket.gethostbyname(host)}:{port}" for host, port in (it.split(":") for it in servers)}
+        self.by_connection: dict[str, int] = {}
+        self.total = 0
+
+    def counters(self) -> dict[str, float]:
+        """It misses a connection's last second."""
+        listing = subprocess.check_output(("ss", "-tinHO", "state", "established"), text=True)
+        before, self.by_connection = self.by_connection, {}
+        for _, _, local, peer, details in (line.split(maxsplit=4) for line in listing.splitlines()):
+            if peer in self.servers:
+                counts = re.findall(r"\b(bytes_sent|bytes_received|segs_out|segs_in):(\d+)", details)
+                size = sum(int(count) * (HEADER_BYTES if name.startswith("segs") else 1) for name, count in counts)
+                self.by_connection[local + peer] = size
+                self.total += max(size - before.get(local + peer, 0), 0)
+        return {"distant_bytes": self.total}
+
+
 def node_metrics(request: Request, trust: ssl.SSLContext) -> dict[str, float]:
     with suppress(OSError), urlopen(request, timeout=0.8, context=trust) as answer:
         rows = (line.rsplit(" ", 1) for line in answer.read().decode().splitlines() if not line.startswith("#"))
@@ -54,13 +80,17 @@ def node_metrics(request: Request, trust: ssl.SSLContext) -> dict[str, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("endpoint", nargs="?", help="the node's URL, if the machine has one")
-    endpoint = parser.parse_args().endpoint
+    parser.add_argument("--distant", nargs="*", default=[], metavar="HOST:PORT", help="the servers of other zones")
+    options = parser.parse_args()
+    endpoint, traffic = options.endpoint, Traffic(options.distant)
     token_file = os.environ.get("ONCEKV_TOKEN_FILE")
     headers = {"Authorization": f"Bearer {Path(token_file).read_text().strip()}"} if token_file else {}
     trust = ssl.create_default_context(cafile=os.environ.get("ONCEKV_CA"))
     while True:
         time.sleep(1 - time.time() % 1)
         line = {"second": int(time.time())} | machine_counters() | thread_counters()
+        if options.distant:
+            line |= traffic.counters()
         if endpoint:
             line |= node_metrics(Request(f"{endpoint}/metrics", headers=headers), trust)
         print(json.dumps(line), flush=True)
