@@ -210,6 +210,10 @@ impl Routes {
         &node.window
     }
 
+    pub fn window(&mut self, url: &Url) -> &Window {
+        &self.node(url).window
+    }
+
     /// Whether every node has just failed us, and none has ever answered.
     pub fn never_reached(&self) -> bool {
         self.nodes.iter().all(|(url, node)| !node.health.has_ever_answered() && !self.is_well(url))

@@ -115,10 +115,14 @@ impl Transport {
 
     /// Ends once the node that keeps `call` waiting has been replaced as leader. It may answer probes, and yet be cut
     /// off from its peers.
+    ///
+    /// One that still stores other writes is not, and will settle this one too. A write waits for that, since a leader
+    /// that is new to a range can't tell a resend whether its first attempt has applied.
     pub async fn until_deposed(self: &Arc<Self>, url: &Url, call: &Call, led_before: Option<Url>) {
         let leader = || call.key.as_deref().and_then(|key| self.routes().leader(key));
         sleep(SUSPECT_AFTER - LEAST_QUIET).await;
-        while !leader().is_some_and(|leader| leader != *url && (call.reads() || Some(leader) != led_before)) {
+        let is_working = || !call.reads() && self.routes().window(url).has_stored_within(SUSPECT_AFTER);
+        while is_working() || !leader().is_some_and(|it| it != *url && (call.reads() || Some(it) != led_before)) {
             self.refresh_route(call, Some(url));
             sleep(LOOK_EVERY).await;
         }

@@ -97,7 +97,11 @@ impl Window {
 
     /// Whether a write has only just been stored.
     pub fn is_moving(&self) -> bool {
-        self.state().answered.is_some_and(|at| at.elapsed() < LATE_BY)
+        self.has_stored_within(LATE_BY)
+    }
+
+    pub fn has_stored_within(&self, time: Duration) -> bool {
+        self.state().answered.is_some_and(|at| at.elapsed() < time)
     }
 
     /// Whether a write that has waited since then should go without a pass.

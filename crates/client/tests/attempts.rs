@@ -415,3 +415,47 @@ async fn no_write_goes_round_a_leader_that_is_only_overloaded() {
     };
     assert_eq!(tokio::join!(puts_that_go_round(refuses_lookups), puts_that_go_round(is_late_once)), (0, 0));
 }
+
+/// A put waits at a node, and its range gets a new leader, which can't judge a resend. The node answers only once it has
+/// stored `others` puts of another range, 20 ms apart.
+async fn put_whose_range_moves(others: usize) -> Result<String, Error> {
+    let ((old, old_url), (new, new_url)) = (socket().await, socket().await);
+    let routes = |leader: &str| {
+        let route = |start, leader| json!({ "start": start, "leader": leader, "replicas": [old_url, new_url] });
+        let mut first = route("", &old_url[..]);
+        first["end"] = "p".into();
+        json!({ "routes": [first, route("p", leader)] })
+    };
+    let (before, after) = (routes(&old_url), routes(&new_url));
+    serve(new, after, |_| std::future::ready(failure(504, "outcome_forgotten")));
+    let answers = Arc::new(tokio::sync::Notify::new());
+    let turn = answers.clone();
+    serve(old, before, move |request| {
+        let (turn, is_slow) = (turn.clone(), request.uri().path() == "/v1/kv/slow");
+        async move {
+            if is_slow {
+                turn.notified().await;
+            }
+            stored()
+        }
+    });
+    let client = Client::builder(&old_url).build().unwrap();
+    client.load_routes("").await.unwrap();
+    let others = async {
+        for left in (0..others).rev() {
+            client.put("other", "").await.unwrap();
+            sleep(Duration::from_millis(20)).await;
+            if left == 0 {
+                answers.notify_one();
+            }
+        }
+    };
+    tokio::join!(client.put("slow", "").into_future(), others).0
+}
+
+#[tokio::test]
+async fn a_write_leaves_a_former_leader_only_if_that_stores_no_others() {
+    let (beside_others, alone) = tokio::join!(put_whose_range_moves(120), put_whose_range_moves(0));
+    assert_eq!(beside_others.unwrap(), "v1");
+    assert!(matches!(alone, Err(Error::OutcomeUnknown(why)) if why.contains("outcome_forgotten")));
+}
