@@ -38,7 +38,8 @@ def print_phases(logs: list[Path]) -> None:
     for phase in dict.fromkeys(line["phase"] for line in totals):
         ends = [line for line in totals if line["phase"] == phase]
         print_spread(f"Seconds until the end of {phase}", (line["at"] - began for line in ends))
-        print(f"  {len(ends)} clients:", *(f"{sum(it[name] for it in ends)} {name}" for name in ("errors", "wrong")))
+        counts = (f"{sum(it[name] for it in ends)} {name}" for name in ("errors", "wrong", "repeated"))
+        print(f"  {len(ends)} clients:", *counts)
 
 
 def machine_figures(path: Path, seconds: range) -> Figures:

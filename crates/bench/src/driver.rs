@@ -281,6 +281,12 @@ impl Driver {
         }
     }
 
+    fn note_repeat(&self) {
+        let State { phase, second, .. } = &mut *self.state();
+        phase.repeated += 1;
+        second.repeated += 1;
+    }
+
     /// A write that is given up stays in doubt.
     async fn perform_by(&self, op: Op, end: Instant) -> Result<u64, Fault> {
         match timeout_at(end, self.perform(op)).await {
@@ -350,7 +356,7 @@ impl Driver {
                 let patch = client.patch(key, &last.version, edits);
                 match if self.manner.exactly_once { patch } else { patch.at_most_once() }.await {
                     // It can't land after the put below.
-                    Err(Error::OutcomeUnknown(_)) => {}
+                    Err(Error::OutcomeUnknown(_)) => self.note_repeat(),
                     // An earlier put that was in doubt has landed.
                     Err(Error::ConditionFailed { .. }) if self.state().checker.has_doubts(op.document, id) => {}
                     answer => return Ok((answer?, false)),
@@ -368,7 +374,10 @@ impl Driver {
         let mut attempts = 1;
         loop {
             match write().await {
-                Err(Error::OutcomeUnknown(_)) if attempts < WRITE_ATTEMPTS => attempts += 1,
+                Err(Error::OutcomeUnknown(_)) if attempts < WRITE_ATTEMPTS => {
+                    self.note_repeat();
+                    attempts += 1;
+                }
                 answer => return Ok((answer?, attempts > 1)),
             }
         }

@@ -18,6 +18,7 @@ pub struct Tally {
     pub errors: u64,
     pub wrong: u64,
     pub missed: u64,
+    pub repeated: u64,
     last_put: Instant,
     longest_put_gap: Duration,
 }
@@ -52,6 +53,8 @@ pub struct Figures {
     wrong: u64,
     /// Operations that had not ended by their deadline. They are in no other figure.
     missed: u64,
+    /// How often a write was made anew, since the client could not tell its outcome.
+    repeated: u64,
     #[serde(flatten)]
     pub cost: Cost,
 }
@@ -89,6 +92,7 @@ impl Tally {
             errors: 0,
             wrong: 0,
             missed: 0,
+            repeated: 0,
             last_put: Instant::now(),
             longest_put_gap: Duration::ZERO,
         }
@@ -133,6 +137,7 @@ impl Tally {
             errors: self.errors,
             wrong: self.wrong,
             missed: self.missed,
+            repeated: self.repeated,
             cost: Cost::default(),
         }
     }
@@ -173,6 +178,9 @@ impl fmt::Display for Figures {
         ];
         for (figure, meaning) in notes {
             figure.map_or(Ok(()), |figure| writeln!(f, "  {figure:.2} {meaning}"))?;
+        }
+        if self.repeated > 0 {
+            writeln!(f, "  {} writes were made anew, since their outcome was unknown", self.repeated)?;
         }
         write!(f, "  {errors} errors, {wrong} wrong answers{missed}")
     }
