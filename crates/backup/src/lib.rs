@@ -1,4 +1,4 @@
-//! Copies elsewhere: `backup`, `restore`, `check-backup` and [`mirror`].
+//! Copies elsewhere: `backup`, `restore`, `check-backup`, [`mirror`] and [`import`].
 //!
 //! A backup is one archive, or a repository with an archive for each span of keys.
 
@@ -10,6 +10,7 @@ pub mod check;
 pub mod create;
 mod earlier;
 mod foreign;
+pub mod import;
 mod input;
 mod listing;
 mod manifest;

@@ -65,6 +65,11 @@ pub fn may_pass(error: &anyhow::Error) -> bool {
     })
 }
 
+/// Those between the attempts.
+pub fn pauses() -> impl Iterator<Item = Duration> {
+    (1..ATTEMPTS).map(|attempt| Duration::from_millis(500) * attempt)
+}
+
 /// Begins `work` again after a failure that may pass.
 pub fn retrying<T>(work: impl FnMut() -> Result<T>) -> Result<T> {
     retrying_as("beginning an archive again", work)
@@ -72,12 +77,12 @@ pub fn retrying<T>(work: impl FnMut() -> Result<T>) -> Result<T> {
 
 /// The same, with these words in its warning.
 pub fn retrying_as<T>(words: &str, mut work: impl FnMut() -> Result<T>) -> Result<T> {
-    for attempt in 1..ATTEMPTS {
+    for pause in pauses() {
         match work() {
             Err(error) if may_pass(&error) => warn(format_args!("{words}: {error:#}")),
             ended => return ended,
         }
-        thread::sleep(Duration::from_millis(500) * attempt);
+        thread::sleep(pause);
     }
     work()
 }

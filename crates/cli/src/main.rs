@@ -66,6 +66,8 @@ enum Command {
     CheckBackup(backup::check::Options),
     /// Keep the keys under a prefix copied to another cluster, until it is stopped
     Mirror(backup::mirror::Options),
+    /// Copy a bucket from another S3 store, with its versions, dates, tags and ETags
+    Import(backup::import::Options),
     /// Say how the cluster is, and what to do next
     Status(admin::status::Options),
     /// Name the folders and keys that get the most requests
@@ -119,6 +121,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Restore(options) => options.run(&client.connect_as_bulk()?).await,
         Command::CheckBackup(options) => options.run(client.json, client.ca).await,
         Command::Mirror(options) => options.run(&client.connect()?).await,
+        Command::Import(options) => options.run(&client.connect_as_bulk()?).await,
         Command::Status(options) => options.run(&client.connect()?).await,
         Command::Top(options) => options.run(&client.connect()?).await,
         Command::Verify(options) => options.run(&client.connect_as_bulk()?).await,
@@ -152,7 +155,9 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
         Command::Serve(options) => options.threads.map_or((cores / 4).clamp(2, 4), usize::from),
         Command::Cp(options) if options.uploads() => several,
         Command::CheckBackup(_) => several,
-        Command::Backup(_) | Command::Restore(_) | Command::Mirror(_) => cores.min(2 * MAX_WORKERS),
+        Command::Backup(_) | Command::Restore(_) | Command::Mirror(_) | Command::Import(_) => {
+            cores.min(2 * MAX_WORKERS)
+        }
         // Threads that are often idle spend their time waking each other: see `journal/front-end-cpu.md`.
         Command::Bench(_) => cores.min(2 * MAX_WORKERS).max(cores / 4),
         // Handing each piece of an answer to another thread would cost more than anything else that these do.

@@ -233,6 +233,12 @@ impl<T: Transport> Feed<T> {
         Ok(())
     }
 
+    /// Its source may have had values from then on that it lacks. Afterwards none of their dates holds for the value before.
+    pub async fn doubt_dates_since(&self, known_unix_ms: u64) -> Result<()> {
+        let Writer { site, span, .. } = &self.writer;
+        site.pass_ranges(span.clone(), |span| Change::NoteBlind { span, known_unix_ms }).await
+    }
+
     /// Unless another feed, or a mirror, has begun since.
     pub async fn promote(&self) -> Result<()> {
         let generation = self.plan.as_ref().expect("it has locked the prefix").note.generation;

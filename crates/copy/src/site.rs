@@ -46,6 +46,10 @@ impl<T: Transport> Site<T> {
         Self { is_bulk, ..self.clone() }
     }
 
+    pub fn prefix(&self) -> &str {
+        &self.prefix
+    }
+
     pub fn span(&self) -> Span {
         Span::prefix(Key::new(Space::User, &self.prefix))
     }

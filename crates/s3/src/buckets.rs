@@ -18,6 +18,10 @@ use s3s::{S3ErrorCode as Code, S3Response, S3Result, dto::*, s3_error};
 
 const REGION: &str = "us-east-1";
 
+pub fn is_bucket_name(name: &str) -> bool {
+    s3s::path::check_bucket_name(name) && !name.contains(".-") && !name.contains("-.")
+}
+
 impl Call<'_> {
     /// As in Amazon's `us-east-1`, creating a bucket that exists succeeds. Some clients do so before each upload.
     pub async fn create_bucket(&self, input: CreateBucketInput) -> Reply<CreateBucketOutput> {
@@ -32,7 +36,7 @@ impl Call<'_> {
         }
         let name = &input.bucket;
         // The library has checked the other rules.
-        if name.contains(".-") || name.contains("-.") {
+        if !is_bucket_name(name) {
             return Err(s3_error!(InvalidBucketName, "a dot can't be next to a dash"));
         }
         match self.grant.require_access_key().and(self.grant.require_span(Role::ReadWrite, &span(name, ""))) {

@@ -18,6 +18,7 @@ mod cors;
 mod delete;
 mod digests;
 mod early_id;
+pub mod elsewhere;
 mod encryption;
 mod error;
 mod form;

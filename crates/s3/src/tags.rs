@@ -31,7 +31,7 @@ fn invalid(message: impl ToString) -> S3Error {
 }
 
 impl Tags {
-    fn new(pairs: impl IntoIterator<Item = (String, String)>) -> S3Result<Self> {
+    pub fn new(pairs: impl IntoIterator<Item = (String, String)>) -> S3Result<Self> {
         let mut tags = BTreeMap::new();
         let fits = |text: &str, most| text.chars().count() <= most && !text.contains(char::is_control);
         for (key, value) in pairs {

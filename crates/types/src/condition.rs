@@ -65,11 +65,18 @@ impl Condition {
     }
 }
 
+/// Whether S3 gives it out, if a value has it as its [`S3_ETAG`].
+pub fn is_plain_etag(etag: &str) -> bool {
+    etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
+}
+
 impl Item {
     /// Without its quotes. A value that did not come through S3 gets one made from its version. The dash tells clients that
     /// this is no MD5, and they take what follows for the count of parts.
     pub fn s3_etag(&self) -> String {
-        let is_plain = |etag: &&str| etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
-        self.attributes.get(S3_ETAG).filter(is_plain).map_or_else(|| format!("{}-1", self.first_version()), Into::into)
+        self.attributes
+            .get(S3_ETAG)
+            .filter(|etag| is_plain_etag(etag))
+            .map_or_else(|| format!("{}-1", self.first_version()), Into::into)
     }
 }

@@ -45,7 +45,7 @@ pub fn restore(job: &Job, note: Option<&mut Note>) -> Result<Report> {
     let mut staging = None;
     if let Some(site) = &job.site {
         let (mut feed, rules) =
-            (persist(|| Feed::unlocked(site))?, settings::in_force(job, &persist(|| site.settings())?));
+            (persist(|| Feed::unlocked(site))?, settings::in_force(site.prefix(), &persist(|| site.settings())?));
         // An earlier attempt may have left some.
         drop_staged(job, &mut feed)?;
         staging = Some((feed, Maker { rules, has_serials: false }));

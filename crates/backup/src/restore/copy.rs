@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Mutex};
 
 /// What `status` calls the source of a standby, and of a prefix that is to be promoted once it is restored.
-const BACKUPS: &str = "backups";
+pub const BACKUPS: &str = "backups";
 const UNFINISHED: &str = "an unfinished restore";
 
 /// What a seal says of the prefix's state.
@@ -114,7 +114,10 @@ fn may_follow(job: &Job, standing: &Standing, feed: Option<&Feed<Http>>) -> Resu
             is_whole,
             "{first} holds only changes, and this prefix is no exact copy of the backup before it; name the whole chain"
         );
-        let has_only_backups = matches!(standing, Standing::Standby { mark: Some(_) } | Standing::Unchanged { .. });
+        let has_only_backups = matches!(
+            standing,
+            Standing::Standby { mark: Some(mark) } | Standing::Unchanged { mark } if !crate::import::is_mark(mark)
+        );
         // Before the lock, they have been named already.
         let is_given_up = job.options.overwrite && (has_only_backups || job.options.yes);
         return if is_given_up && feed.is_some() { Ok(true) } else { refuse_losses(job, is_given_up).map(|()| true) };
@@ -147,7 +150,7 @@ fn fill(
         settings::replace(job, &mut present, saved, has_serials, earlier.is_none());
         (registries.rules, registries.buckets) = (present.rules.len() as u64, saved.buckets.len() as u64);
     }
-    let maker = Maker { rules: settings::in_force(job, &present), has_serials };
+    let maker = Maker { rules: settings::in_force(site.prefix(), &present), has_serials };
     let restored = Restored::of(&job.chain, job.names.prefixes().expect("it has a site"));
     let mark = Mark { restored, rules: saved.map(|_| settings::digest(&present.rules)), has_serials };
     let unread = Mutex::new(site.span());

@@ -18,6 +18,10 @@ mod revoked;
 mod rows;
 mod settings;
 
+pub(crate) use copy::BACKUPS;
+pub(crate) use rows::{check_staged, each_row, persist};
+pub(crate) use settings::in_force;
+
 use crate::{
     archive::{Saved, Value},
     chain::{Chain, Place},

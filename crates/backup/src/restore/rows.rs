@@ -176,7 +176,7 @@ pub fn stage_all(feed: &Feed<Http>, rows: &[StagedRow]) -> Result<()> {
         Ok(outcomes)
     };
     let outcomes = persist(|| try_join_all(shares.iter().map(|share| stage(share))))?;
-    rows.iter().zip(outcomes.concat()).try_for_each(|(row, outcome)| check(row, outcome))
+    rows.iter().zip(outcomes.concat()).try_for_each(|(row, outcome)| check_staged(row, outcome))
 }
 
 /// `source` can be read only once, so it makes one attempt.
@@ -189,10 +189,10 @@ fn stage_large(feed: &Feed<Http>, row: &StagedRow, list: &[u8], source: &mut dyn
         let outcome = staging.join().expect("it does not panic");
         anyhow::Ok(read.map(|()| outcome)??)
     });
-    check(row, outcome.with_context(|| format!("stopped at {:?}", row.key.name()))?)
+    check_staged(row, outcome.with_context(|| format!("stopped at {:?}", row.key.name()))?)
 }
 
-fn check(row: &StagedRow, outcome: Outcome) -> Result<()> {
+pub fn check_staged(row: &StagedRow, outcome: Outcome) -> Result<()> {
     match outcome {
         Outcome::Staged => Ok(()),
         Outcome::NoSpace => bail!("stopped at {:?}, as the store is out of space", row.key.name()),

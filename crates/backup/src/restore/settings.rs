@@ -79,9 +79,9 @@ pub fn replace(job: &Job, settings: &mut CopySettings, saved: &Registries, has_s
 }
 
 /// Those by which the prefix's keys go.
-pub fn in_force(job: &Job, settings: &CopySettings) -> Rules {
+pub fn in_force(prefix: &str, settings: &CopySettings) -> Rules {
     let mut table = settings.rules.clone();
-    let own = table.entry(job.names.prefixes().expect("it has settings").into.into()).or_default();
+    let own = table.entry(prefix.into()).or_default();
     own.rule = own.rule.or(settings.inherited.rule);
     table.into()
 }

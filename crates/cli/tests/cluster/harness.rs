@@ -7,7 +7,7 @@ use std::{
     io::{BufRead, BufReader, Write},
     net::TcpListener,
     path::PathBuf,
-    process::{Child, Command, Stdio},
+    process::{Child, Command, Output, Stdio},
     sync::mpsc,
     thread,
     time::{Duration, Instant},
@@ -61,6 +61,12 @@ pub struct Ran {
     pub ok: bool,
     pub out: Vec<u8>,
     pub err: String,
+}
+
+impl From<Output> for Ran {
+    fn from(output: Output) -> Self {
+        Self { ok: output.status.success(), out: output.stdout, err: String::from_utf8(output.stderr).unwrap() }
+    }
 }
 
 impl Ran {
@@ -204,8 +210,7 @@ impl Cluster {
     pub fn pipe(&self, input: &[u8], line: &str) -> Ran {
         let mut child = self.command(line).spawn().unwrap();
         let _it_may_fail_without_reading = child.stdin.take().unwrap().write_all(input);
-        let output = child.wait_with_output().unwrap();
-        Ran { ok: output.status.success(), out: output.stdout, err: String::from_utf8(output.stderr).unwrap() }
+        child.wait_with_output().unwrap().into()
     }
 
     pub fn until_status(&self, what: &str, holds: impl Fn(&serde_json::Value) -> bool) {

@@ -26,6 +26,7 @@ mod gaps;
 mod harness;
 mod headers;
 mod http;
+mod import;
 mod interruptions;
 mod limit_pairs;
 mod listings;

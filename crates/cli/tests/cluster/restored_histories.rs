@@ -357,6 +357,10 @@ fn a_restore_that_is_killed_at_any_request_shows_all_of_a_key_or_nothing_and_end
 
 /// Runs the command until so many of its requests that change anything have been answered. Says whether it had no more.
 pub fn kill_after(relay: &Relay, site: &Cluster, line: &str, changes: usize) -> bool {
+    kill_command_after(relay, site.command(line), changes)
+}
+
+pub fn kill_command_after(relay: &Relay, mut command: std::process::Command, changes: usize) -> bool {
     let seen = std::sync::Arc::new(AtomicUsize::new(0));
     let count = seen.clone();
     relay.set(move |line| {
@@ -366,7 +370,7 @@ pub fn kill_after(relay: &Relay, site: &Cluster, line: &str, changes: usize) -> 
             false => Verdict::Pass,
         }
     });
-    let mut child = site.command(line).spawn().unwrap();
+    let mut child = command.spawn().unwrap();
     until("it has ended or is held", || seen.load(Relaxed) > changes || child.try_wait().unwrap().is_some());
     child.kill().unwrap();
     let has_ended = child.wait().unwrap().success();

@@ -21,7 +21,7 @@ pub async fn check<'a>(access: &Access, field: impl Fn(&str) -> Option<&'a str>)
             s3_error!(InvalidArgument, "a form needs {}, and a credential for S3 on its date", v4::ALGORITHM)
         })?;
         let (secret, grant) = access.look_up_signer(key_id, field(SESSION_TOKEN)).await.map_err(denied)?;
-        (v4::signs(&v4::signing_key(&secret, scope), policy, signature), grant)
+        (v4::signs(&v4::signing_key(secret.expose(), scope), policy, signature), grant)
     };
     is_signed.then_some(grant).ok_or_else(|| s3_error!(SignatureDoesNotMatch, "the form's policy is wrongly signed"))
 }

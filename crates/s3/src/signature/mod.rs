@@ -9,7 +9,7 @@ mod header;
 mod payload;
 mod presigned;
 mod v2;
-mod v4;
+pub mod v4;
 
 pub use payload::MISMATCH;
 pub use v2::{V2_HEADERS, V2_PARAMETERS, is_v2};

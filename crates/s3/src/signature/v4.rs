@@ -27,8 +27,8 @@ pub fn split_credential<'a>(credential: &'a str, date: &str) -> Option<(&'a str,
     (date.get(..8) == Some(day) && !region.contains('/')).then_some((key_id, scope))
 }
 
-pub fn signing_key(secret: &Secret, scope: &str) -> hmac::Key {
-    let key = hmac::Key::new(hmac::HMAC_SHA256, ["AWS4", secret.expose()].concat().as_bytes());
+pub fn signing_key(secret: &str, scope: &str) -> hmac::Key {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, ["AWS4", secret].concat().as_bytes());
     let derive = |key, part: &str| hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, part.as_bytes()).as_ref());
     scope.split('/').fold(key, derive)
 }
@@ -39,16 +39,19 @@ pub fn signs(key: &hmac::Key, text: &str, signature_hex: &str) -> bool {
 
 impl Claim<'_> {
     pub fn holds(&self, head: &Parts, secret: &Secret) -> bool {
-        let key = signing_key(secret, self.scope);
+        let key = signing_key(secret.expose(), self.scope);
+        self.texts_to_sign(head).any(|text| signs(&key, &text, self.signature_hex))
+    }
+
+    /// The usual one, and that of signers which take the path as they send it, with characters such as `=` left as they are.
+    pub fn texts_to_sign(&self, head: &Parts) -> impl Iterator<Item = String> {
         let (query, headers) = (canonical_query(head), canonical_headers(head, self.signed_headers));
-        let is_signed = |path: &str| {
-            let request = [head.method.as_str(), path, &query, &headers, self.signed_headers, self.payload].join("\n");
-            let hash = hex::encode(digest::digest(&digest::SHA256, request.as_bytes()));
-            signs(&key, &[ALGORITHM, self.date, self.scope, &hash].join("\n"), self.signature_hex)
-        };
-        // Some signers take the path as they send it, with characters such as `=` left as they are.
         let path = head.uri.path();
-        is_signed(&encode(Cow::from(percent_decode_str(path)))) || is_signed(path)
+        [Cow::from(encode(Cow::from(percent_decode_str(path)))), path.into()].into_iter().map(move |path| {
+            let request = [head.method.as_str(), &path, &query, &headers, self.signed_headers, self.payload].join("\n");
+            let hash = hex::encode(digest::digest(&digest::SHA256, request.as_bytes()));
+            [ALGORITHM, self.date, self.scope, &hash].join("\n")
+        })
     }
 }
 

@@ -1,0 +1,173 @@
+//! Reads one version from the source.
+//!
+//! Invariant: it gives a value's last byte only once all have matched the size and the ETag in the listing.
+
+use super::{
+    LeftOut,
+    listing::Listed,
+    source::{Refusal, Source, next_chunk},
+};
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http::{HeaderMap, Method, header};
+use hyper::body::Incoming;
+use md5::{Digest, Md5};
+use oncekv_api::MAX_PARTS;
+use oncekv_types::{Attributes, checksum_after};
+use serde::Deserialize;
+use std::time::{Duration, SystemTime};
+
+const PARTS_AT_ONCE: usize = 8;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Tagging {
+    tag_set: TagSet,
+}
+
+#[derive(Deserialize)]
+struct TagSet {
+    #[serde(rename = "Tag", default)]
+    tags: Vec<Tag>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Tag {
+    key: String,
+    #[serde(default)]
+    value: String,
+}
+
+/// Works out the ETag that S3 gives to a value.
+struct Hasher {
+    /// Where each part ends that is still to come, the last first. `None` for a value that was put whole.
+    ends: Option<Vec<u64>>,
+    part: Md5,
+    /// The digests of the parts so far.
+    parts: Vec<u8>,
+}
+
+impl Hasher {
+    fn new(part_sizes: &[u64]) -> Self {
+        let mut ends = part_sizes.to_vec();
+        (1..ends.len()).for_each(|at| ends[at] += ends[at - 1]);
+        ends.reverse();
+        Self { ends: Some(ends).filter(|ends| !ends.is_empty()), part: Md5::new(), parts: Vec::new() }
+    }
+
+    fn update(&mut self, mut offset: u64, mut bytes: &[u8]) {
+        while let Some(end) = self.ends.as_mut().and_then(|it| it.pop_if(|end| *end <= offset + bytes.len() as u64)) {
+            let (last, rest) = bytes.split_at((end - offset) as usize);
+            self.parts.extend(std::mem::take(&mut self.part).chain_update(last).finalize());
+            (offset, bytes) = (end, rest);
+        }
+        self.part.update(bytes);
+    }
+
+    fn etag(self) -> String {
+        match self.ends {
+            Some(_) => format!("{}-{}", hex::encode(Md5::digest(&self.parts)), self.parts.len() / Md5::output_size()),
+            None => hex::encode(self.part.finalize()),
+        }
+    }
+}
+
+pub struct Download {
+    pub attributes: Attributes,
+    /// Empty unless the source has told them.
+    pub part_sizes: Vec<u64>,
+    /// The source knows of another value with its date.
+    pub shares_date: bool,
+    /// Its ETag is an MD5, or one of its parts' MD5s.
+    pub is_checked: bool,
+    /// Of the bytes so far.
+    pub checksum: u64,
+    listed: Listed,
+    body: Incoming,
+    read_bytes: u64,
+    hasher: Option<Hasher>,
+}
+
+fn text<'a>(headers: &'a HeaderMap, name: &str) -> &'a str {
+    headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
+fn query<'a>(listed: &'a Listed, more: Option<(&'a str, &'a str)>) -> Vec<(&'a str, &'a str)> {
+    more.into_iter().chain(listed.id.as_deref().map(|id| ("versionId", id))).collect()
+}
+
+/// Empty unless the ETag counts parts, and the source tells as many sizes.
+async fn part_sizes(source: &Source, name: &str, listed: &Listed) -> Result<Vec<u64>> {
+    let count = listed.etag.split_once('-').and_then(|(_, count)| count.parse().ok());
+    let count = count.filter(|count| (1..=MAX_PARTS).contains(count)).unwrap_or(0);
+    let size = async |method: Method, number: usize| {
+        let number = number.to_string();
+        match source.send(method, name, &query(listed, Some(("partNumber", &number))), HeaderMap::new()).await {
+            Ok(head) if text(head.headers(), "x-amz-mp-parts-count").parse() == Ok(count) => {
+                Ok(text(head.headers(), "content-length").parse::<u64>().ok())
+            }
+            Err(error) if Refusal::status_of(&error).is_none() => Err(error),
+            _ => Ok(None),
+        }
+    };
+    let Some(first) = (if count == 0 { None } else { size(Method::HEAD, 1).await? }) else { return Ok(Vec::new()) };
+    // SeaweedFS answers a HEAD with the whole object's size.
+    let method = if count > 1 && first == listed.size_bytes { Method::GET } else { Method::HEAD };
+    let sizes = stream::iter(1..=count).map(|number| size(method.clone(), number));
+    let sizes: Vec<_> = sizes.buffered(PARTS_AT_ONCE).try_collect().await?;
+    let total = sizes.iter().try_fold(0u64, |total, size| total.checked_add((*size)?));
+    Ok(sizes.into_iter().flatten().filter(|_| total == Some(listed.size_bytes)).collect())
+}
+
+impl Download {
+    pub async fn begin(source: &Source, name: &str, listed: Listed, trusts_etags: bool) -> Result<Self> {
+        let (part_sizes, own) = (part_sizes(source, name, &listed).await?, query(&listed, None));
+        let date = httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + Duration::from_millis(listed.unix_ms));
+        let if_date_holds = HeaderMap::from_iter([(header::IF_UNMODIFIED_SINCE, date.try_into()?)]);
+        let (response, shares_date) = match source.send(Method::GET, name, &own, if_date_holds).await {
+            Err(error) if Refusal::status_of(&error) == Some(412) => {
+                (source.send(Method::GET, name, &own, HeaderMap::new()).await?, true)
+            }
+            response => (response?, false),
+        };
+        let (http::response::Parts { headers, .. }, body) = response.into_parts();
+        let size_bytes = text(&headers, "content-length").parse().unwrap_or(listed.size_bytes);
+        ensure!(
+            (text(&headers, "etag").trim_matches('"'), size_bytes) == (&*listed.etag, listed.size_bytes),
+            LeftOut::new("it has changed since it was listed")
+        );
+        let mut tags = Vec::new();
+        if !["", "0"].contains(&text(&headers, "x-amz-tagging-count")) {
+            let tagging: Tagging = source.get_xml(name, &query(&listed, Some(("tagging", ""))), "Tagging").await?;
+            tags.extend(tagging.tag_set.tags.into_iter().map(|tag| (tag.key, tag.value)));
+        }
+        let attributes =
+            oncekv_s3::elsewhere::attributes(&headers, tags, &listed.etag, &part_sizes).map_err(LeftOut)?;
+        let digest = listed.etag.split_once('-').filter(|_| !part_sizes.is_empty()).map_or(&*listed.etag, |it| it.0);
+        // With a key service, Amazon's ETags only look like MD5s.
+        let is_checked = trusts_etags
+            && hex::decode(digest).is_ok_and(|digest| digest.len() == Md5::output_size())
+            && !text(&headers, "x-amz-server-side-encryption").starts_with("aws:kms");
+        let hasher = is_checked.then(|| Hasher::new(&part_sizes));
+        Ok(Self { attributes, part_sizes, shares_date, is_checked, checksum: 0, listed, body, read_bytes: 0, hasher })
+    }
+
+    /// `None` after its last byte.
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        let (chunk, size_bytes) = (next_chunk(&mut self.body).await?, self.listed.size_bytes);
+        let (bytes, offset) = (chunk.as_deref().unwrap_or_default(), self.read_bytes);
+        self.read_bytes += bytes.len() as u64;
+        let has_size = if chunk.is_some() { self.read_bytes <= size_bytes } else { self.read_bytes == size_bytes };
+        ensure!(has_size, LeftOut::new("it does not have the size with which it was listed"));
+        self.checksum = checksum_after(self.checksum, bytes);
+        self.hasher.iter_mut().for_each(|hasher| hasher.update(offset, bytes));
+        let etag = self.hasher.take_if(|_| self.read_bytes == size_bytes).map(Hasher::etag);
+        ensure!(
+            etag.is_none_or(|etag| etag.eq_ignore_ascii_case(&self.listed.etag)),
+            LeftOut::new("its bytes don't match its ETag. If this store's ETags are no MD5s, give --no-md5")
+        );
+        Ok(chunk)
+    }
+}
