@@ -35,7 +35,7 @@ const REPEATS_FOR_MS = 240_000;
 const FIRST_PATIENCE_MS = 2000;
 const SLOW_BYTES_PER_MS = 250;
 const LONGEST_PAUSE_MS = 1000;
-/** The refusals that a range keeps under the idempotency key. */
+/** The refusals that a range keeps under the idempotency key. A test in `crates/client/src/setback.rs` reads this list. */
 const VERDICTS = ["not_found", "bad_edits", "bad_digest", "too_large"];
 /** Those that any copy of an attempt would get. */
 const FINAL_STATUSES = [400, 401, 403, 404, 405, 409, 410, 413, 415, 416, 422, 428, 431];

@@ -152,4 +152,11 @@ mod tests {
         call.path = "/v1/copy/write".into();
         assert_eq!(doubts(&call), [false; 3]);
     }
+
+    #[test]
+    fn the_typescript_client_has_the_same_verdicts() {
+        let source = include_str!("../../../typescript/src/transport.ts");
+        let list = source.split_once("const VERDICTS = ").and_then(|(_, rest)| rest.split_once(';')).unwrap().0;
+        assert_eq!(Vec::from_iter(list.split('"').skip(1).step_by(2)), VERDICTS);
+    }
 }
