@@ -199,7 +199,10 @@ pub async fn in_order(source: &Source, name: &str, mut all: Vec<Listed>) -> Resu
             |newer: &Listed, older: &Listed| newer.is_marker == older.is_marker || newer.unix_ms >= older.unix_ms;
         ensure!(all.is_sorted_by(fits_dates), LeftOut::new(UNCLEAR));
     }
-    ensure!(all[0].is_latest && all.iter().map(|it| &it.id).all_unique(), LeftOut::new(UNCLEAR));
+    ensure!(
+        all.iter().positions(|it| it.is_latest).eq([0]) && all.iter().map(|it| &it.id).all_unique(),
+        LeftOut::new(UNCLEAR)
+    );
     all.reverse();
     Ok(all)
 }

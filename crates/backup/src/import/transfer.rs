@@ -129,8 +129,7 @@ impl Transfer<'_> {
             done.digest = done.digest.wrapping_add(digest(order, staged.row.as_ref().expect("it is no removal")));
             pending.extend((!is_in_place).then_some(staged));
             let contents = pending.iter().flat_map(|it| &it.content);
-            if pending.len() >= MAX_ROWS || contents.map(|it| it.blob.size_bytes() as u64).sum::<u64>() >= REQUEST_BYTES
-            {
+            if pending.len() >= MAX_ROWS || contents.map(|it| it.blob.size_bytes()).sum::<u64>() >= REQUEST_BYTES {
                 flush(feed, &mut pending, done).await?;
             }
         }
