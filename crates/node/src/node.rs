@@ -184,19 +184,6 @@ impl Node {
         self.core.cx().env(|env| env.store.view().keys(&oncekv_types::Span::retained()).count())
     }
 
-    /// Whether it has the key's item without the value, or a put of it so in a log.
-    pub fn lacks_value(&self, key: &oncekv_types::Key) -> bool {
-        self.core.cx().with(|replicas, env| {
-            replicas.absent.has_put_of(key)
-                || env.store.view().item(key).is_ok_and(|it| it.is_some_and(|it| it.needs_repair()))
-        })
-    }
-
-    /// Whether the key's replica is in the middle of a copy.
-    pub fn is_copying(&self, key: &oncekv_types::Key) -> bool {
-        self.core.cx().with(|replicas, _| replicas.owner(key).is_some_and(|own| !own.is_complete()))
-    }
-
     /// Whether a key of its replica of the range has a blob on a drive that is away or lost. It reads every record.
     pub fn has_unreachable_blob_in(&self, range: oncekv_types::RangeId) -> bool {
         self.core.cx().with(|replicas, env| {

@@ -6,9 +6,16 @@
 use crate::{Cluster, Dice, Shape, ms, secs};
 use oncekv_replication::{Command, Proposal};
 use oncekv_service::{Request, Response};
-use oncekv_types::{Action, Batch, BatchOutcome, Change, Condition, Key, Operation, Patch, Source, Space, Write};
-use oncekv_wire::{Body, GroupMessage, Message, Op};
-use std::collections::BTreeSet;
+use oncekv_types::{
+    Action, Batch, BatchOutcome, Change, Condition, Item, Keep, Key, Operation, Outcome, Patch, Source, Space, Version,
+    Write,
+};
+use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 /// The check of linearizability passes over all of these.
 const FOLDERS: [&str; 6] = ["front-a/", "front-b/", "front-c/", "front-d/", "front-e/", "front-f/"];
@@ -44,13 +51,63 @@ struct Document {
     /// The last is its present one.
     names: Vec<String>,
     is_deleted: bool,
-    /// Or edits, since it was made.
-    saves: u32,
+    /// The versions of its saves and edits, since it was made.
+    saves: Vec<Version>,
 }
 
 impl Document {
     fn name(&self) -> &str {
         self.names.last().expect("it was made with one")
+    }
+}
+
+/// What the messages to the node that is behind have told it. The log brings no value that a later save has replaced, and a copy
+/// lists an item before it fetches the value. Either costs the node that key's earlier value.
+#[derive(Default)]
+struct Heard {
+    /// The checksums of the blobs that each version needs.
+    needed: BTreeMap<Version, Vec<u64>>,
+    received: BTreeSet<u64>,
+    /// The saves that a move has followed. A node that hears of one only then must keep the earlier value.
+    moved: BTreeSet<Version>,
+}
+
+impl Heard {
+    fn note(&mut self, message: &Message) {
+        match message {
+            Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) => {
+                for (entry, proposal) in entries.iter().filter_map(|it| Some((it, Proposal::decode(&it.command)?))) {
+                    let put = proposal.command.footprint().blob.map(|(_, put)| put);
+                    let blob = put.map(|put| put.form.stored().unwrap_or(put.fingerprint));
+                    self.need(proposal.id, blob.map(|blob| blob.checksum));
+                    self.received.extend(entry.value.iter().map(|value| value.fingerprint().checksum));
+                }
+            }
+            Message::Return { result: Ok(Reply::Items { items, .. }), .. } => {
+                items.iter().for_each(|(_, item)| self.note_item(item))
+            }
+            Message::Return { result: Ok(Reply::Changes { changes, .. }), .. } => {
+                changes.iter().flat_map(|(_, item)| item).for_each(|item| self.note_item(item))
+            }
+            Message::Return { result: Ok(Reply::Values(values) | Reply::ValuesAtHand(values)), .. } => {
+                self.received.extend(values.iter().flatten().map(|value| value.fingerprint().checksum))
+            }
+            _ => {}
+        }
+    }
+
+    fn note_item(&mut self, item: &Item) {
+        self.need(item.version, item.blobs().map(|blob| blob.fingerprint.checksum));
+    }
+
+    fn need(&mut self, version: Version, blobs: impl IntoIterator<Item = u64>) {
+        if !self.moved.contains(&version) {
+            self.needed.entry(version).or_default().extend(blobs);
+        }
+    }
+
+    fn lacks_value_of(&self, save: &Version) -> bool {
+        self.needed.get(save).into_iter().flatten().any(|blob| !self.received.contains(blob))
     }
 }
 
@@ -60,12 +117,29 @@ struct Run<'a> {
     behind: usize,
     documents: Vec<Document>,
     names_drawn: usize,
+    /// How many of a hundred moves go to a name that has been used.
+    reuse_percent: u32,
+    heard: Rc<RefCell<Heard>>,
 }
 
 impl Cluster {
     pub fn suffer_missed_moves(&mut self) {
         self.wait_until_healthy();
-        let mut run = Run { behind: self.any_node(), cluster: self, documents: Vec::new(), names_drawn: 0 };
+        let (behind, reuse_percent, recovers) = (self.any_node(), self.dice.pick(&[20, 80]), self.dice.chance(65));
+        // A kept version has its old name through any purge.
+        if recovers && self.dice.chance(50) {
+            let folders = FOLDERS.into_iter().filter(|_| self.dice.chance(30));
+            let rules = Vec::from_iter(folders.map(|folder| (folder, Keep::default())));
+            self.keep_versions(&rules);
+        }
+        let heard = Rc::<RefCell<Heard>>::default();
+        let listener = heard.clone();
+        self.script.alter = Some(Box::new(move |node, message| {
+            if node == behind {
+                listener.borrow_mut().note(message);
+            }
+        }));
+        let mut run = Run { behind, cluster: self, documents: Vec::new(), names_drawn: 0, reuse_percent, heard };
         for _ in 0..DOCUMENTS {
             let name = run.new_name();
             run.create(name);
@@ -85,7 +159,7 @@ impl Cluster {
         if run.cluster.retained(run.behind) > 0 {
             run.cluster.coverage.hit("moves: a value retained");
         }
-        if run.cluster.dice.chance(65) { run.check_recovery() } else { run.check_purge() }
+        if recovers { run.check_recovery() } else { run.check_purge() }
     }
 
     /// How many moved values the node keeps for lack of their new names.
@@ -150,14 +224,21 @@ impl Run<'_> {
     }
 
     fn create(&mut self, name: String) {
-        self.documents.push(Document { names: vec![name], is_deleted: false, saves: 0 });
+        self.documents.push(Document { names: vec![name], is_deleted: false, saves: Vec::new() });
         self.save(self.documents.len() - 1);
     }
 
-    fn save(&mut self, number: usize) {
+    fn store(&mut self, write: Write) -> Version {
+        match self.ask(Request::Write(write)) {
+            Response::Written(Outcome::Stored { version, .. }) => version,
+            answer => panic!("wrong answer: {answer:?}"),
+        }
+    }
+
+    fn save(&mut self, number: usize) -> Version {
         let size_bytes = self.cluster.dice.pick(&[100, 3000, 12_000]);
         let bytes = [&[number as u8], &self.cluster.clients.fresh_bytes(size_bytes)[..]].concat();
-        self.ask(Request::Write(Cluster::write_of(self.documents[number].name(), Some(bytes.into()))));
+        self.store(Cluster::write_of(self.documents[number].name(), Some(bytes.into())))
     }
 
     /// Returns whether it is down too.
@@ -182,23 +263,27 @@ impl Run<'_> {
         let number = self.cluster.dice.pick(&live[..among]);
         let name = self.documents[number].name().to_owned();
         let how = self.cluster.dice.within(0..12);
-        self.documents[number].saves += u32::from(how < 3);
         match how {
-            0 | 1 => self.save(number),
+            0 | 1 => {
+                let version = self.save(number);
+                self.documents[number].saves.push(version);
+            }
             2 => {
                 let patch = Patch::new(b"end 0 4\nmore".to_vec().into(), Vec::new()).expect("it is an append");
-                self.ask(Request::Write(Write::new(key(&name), Change::Patch(patch), Condition::default())));
+                let version = self.store(Write::new(key(&name), Change::Patch(patch), Condition::default()));
+                self.documents[number].saves.push(version);
             }
             3 => {
                 self.ask(Request::Write(Cluster::write_of(&name, None)));
                 self.documents[number].is_deleted = true;
             }
             _ => {
-                let to = self.draw_target();
+                let to = self.draw_target(number);
                 let batch = Batch::new(vec![Operation::new(key(&to), Action::Move(Source::new(key(&name))))]);
                 let idempotency_key = Some(format!("{:?}", self.cluster.now));
                 let answer = self.ask(Request::Batch(Batch { idempotency_key, ..batch }.into()));
                 assert!(matches!(answer, Response::Batched(BatchOutcome::Applied(_))), "wrong answer: {answer:?}");
+                self.heard.borrow_mut().moved.extend(&self.documents[number].saves);
                 self.documents[number].names.push(to);
                 if how == 4 {
                     self.create(name);
@@ -207,11 +292,12 @@ impl Run<'_> {
         }
     }
 
-    /// A new name, or one that a document has had and none has now.
-    fn draw_target(&mut self) -> String {
+    /// A new name, or one that no document has now, and that this one or any has had.
+    fn draw_target(&mut self, number: usize) -> String {
         let is_free = |name: &&String| self.documents.iter().all(|it| it.is_deleted || it.name() != *name);
-        let free = Vec::from_iter(self.documents.iter().flat_map(|it| &it.names).filter(is_free).cloned());
-        match self.cluster.dice.chance(20) && !free.is_empty() {
+        let owners = if self.cluster.dice.chance(60) { &self.documents[number..=number] } else { &self.documents };
+        let free = Vec::from_iter(owners.iter().flat_map(|it| &it.names).filter(is_free).cloned());
+        match self.cluster.dice.chance(self.reuse_percent) && !free.is_empty() {
             true => free[self.cluster.dice.within(0..free.len())].clone(),
             false => self.new_name(),
         }
@@ -233,15 +319,8 @@ impl Run<'_> {
         lost.iter().for_each(|&node| self.cluster.destroy(node));
         self.cluster.sleep(secs(1));
         self.cluster.script = Default::default();
-        let survivor = &self.cluster.machines[self.behind].process.as_ref().expect("it runs").node;
-        // The log brings no value that a later save has replaced, and a copy takes an item before its value.
-        let lacks_a_save = |Document { names, saves, .. }: &Document| {
-            let mut keys = names.iter().map(|name| key(name));
-            keys.any(|key| survivor.lacks_value(&key) && *saves > u32::from(!survivor.is_copying(&key)))
-        };
-        let lacks_a_save = Vec::from_iter(self.documents.iter().map(lacks_a_save));
         let named = self.cluster.recover_and_list();
-        for (number, lacks_a_save) in lacks_a_save.into_iter().enumerate() {
+        for number in 0..self.documents.len() {
             let names = self.documents[number].names.clone();
             let found = Vec::from_iter(names.iter().map(|name| self.number_under(name)));
             for (name, other) in names.iter().zip(&found).filter_map(|(name, other)| Some((name, (*other)?))) {
@@ -249,8 +328,12 @@ impl Run<'_> {
             }
             // The node may never have had a later one.
             if number < DOCUMENTS && !self.documents[number].is_deleted && !found.contains(&Some(number)) {
+                let saves = &self.documents[number].saves;
+                let taken = BTreeSet::from_iter(names.iter().zip(&found).filter(|it| it.1.is_some()).map(|it| it.0));
+                // A value from before a save may have only its old name. Any other may also have its new one.
                 let is_an_old_name_taken = found[..found.len() - 1].iter().any(Option::is_some);
-                let may_go = is_an_old_name_taken || lacks_a_save;
+                let has_no_free_name = is_an_old_name_taken && (taken.len() > 1 || !saves.is_empty());
+                let may_go = has_no_free_name || saves.iter().any(|it| self.heard.borrow().lacks_value_of(it));
                 let is_excused = may_go && names.iter().any(|name| named.contains(&key(name)));
                 assert!(is_excused, "lost move: {names:?} have {found:?}, and not {number}; it named {named:?}");
                 self.cluster.coverage.hit("moves: a value lost and named");

@@ -12,7 +12,10 @@ use super::{
     write::Applying,
 };
 use oncekv_storage::{NodeTable, Record, Result, Store, View};
-use oncekv_types::{Destination, Key, Move, MoveName, Space, Span, Stamp};
+use oncekv_types::{ClusterTime, Destination, Key, Move, MoveName, Space, Span, Stamp};
+
+/// Far more than two leaders' times differ. An entry from before a move may have a later stamp than the move has in another range.
+const CLOCKS_DIFFER_MS: u64 = 1000;
 
 fn row_name(MoveName { from, to }: &MoveName) -> Vec<u8> {
     filed_under(from, to.raw())
@@ -79,7 +82,8 @@ pub fn has_arrived(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Mo
     }
     if let Some(owner) = replicas.owner(&to.key) {
         // A forced recovery raises the stamps past all that it has lost.
-        let is_past = owner.stamps().last >= *stamp && owner.range().recovered_at.is_none_or(|at| at < *stamp);
+        let well_after = Stamp::at(ClusterTime(stamp.reached_at().0 + CLOCKS_DIFFER_MS));
+        let is_past = owner.stamps().last >= well_after && owner.range().recovered_at.is_none_or(|at| at < *stamp);
         if is_past || is_pending(replicas, view, to)? {
             return Ok(true);
         }

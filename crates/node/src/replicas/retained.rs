@@ -32,7 +32,7 @@ pub fn has_value_since(env: &Env, key: &Key, stamp: Stamp) -> Result<bool> {
 /// It goes by what is known here, and errs on the side of keeping the value.
 pub fn is_needed(replicas: &Replicas, env: &Env, moved: &Move) -> Result<bool> {
     let (view, mut next, mut passed) = (env.store.view(), Some(moved.clone()), BTreeSet::new());
-    while let Some(moved) = next.filter(|it| is_member(replicas, env, &it.to.key) && passed.insert(it.name())) {
+    while let Some(moved) = next.filter(|it| is_member(replicas, env, &it.to.key) && passed.insert(it.to.version)) {
         if !has_value_since(env, &moved.to.key, moved.to.began)? || moves::may_have_gone_on(replicas, view, &moved)? {
             return Ok(true);
         }
@@ -102,9 +102,9 @@ fn strays(replicas: &Replicas, view: &View) -> Result<Vec<Stray>> {
         let (retained, Some(mut moved)) = row? else { continue };
         let (old_name, mut passed) = (moved.from.clone(), BTreeSet::new());
         let mut is_same = view.item(&retained)?.is_some_and(|own| own.item.version == moved.version);
-        // A copy passes over the names in between.
+        // A copy passes over the names in between. The value may have gone from one name to another several times.
         while moves::has_arrived(replicas, view, &moved)?
-            && passed.insert(moved.name())
+            && passed.insert(moved.to.version)
             && let Some(next) = moves::next(view, &moved.to)?
         {
             is_same &= next.version == moved.to.version;

@@ -82,6 +82,55 @@ fn a_value_that_was_moved_to_a_range_in_which_the_survivor_is_behind_gets_its_ne
     });
 }
 
+/// The old name's range then has a later record of the same two names.
+#[test]
+fn a_value_keeps_a_name_though_it_has_returned_to_an_earlier_one_before_its_last_move() {
+    for keeps_log in [false, true] {
+        tell_on_ranges(3, keeps_log, |cluster| {
+            let ([leader, other, behind], value) = (members(cluster, "front-z"), value_of(cluster, &name(0)));
+            let (first, between) = (&*name(0), "front-20-between");
+            cluster.kill(behind);
+            cluster.sleep(secs(3));
+            [first, between, first, between, "front-z"].windows(2).for_each(|it| rename(cluster, it[0], it[1]));
+            cluster.hold_back(behind, &[key("front-z")]);
+            cluster.sleep(secs(5));
+            cluster.start(behind);
+            lose(cluster, [leader, other]);
+            assert!([first, between, "front-z"].map(|name| value_of(cluster, name)).contains(&value));
+        });
+    }
+}
+
+/// The cluster's time spreads only with pings. So the survivor's last entry there has a later stamp than the move, which followed it.
+#[test]
+fn a_moved_value_gets_its_new_name_though_the_clock_of_that_range_s_leader_is_a_little_ahead() {
+    tell_on_ranges(3, true, |cluster| {
+        let [ahead, ..] = members(cluster, "front-z");
+        let from = (0..NAMES).map(name).find(|it| members(cluster, it)[0] != ahead).expect("several nodes lead");
+        // A larger one would split the new name's range.
+        version(cluster.put(ahead, &from, 2000));
+        let (other, value) = (members(cluster, &from)[0], value_of(cluster, &from));
+        cluster.script.alter = Some(Box::new(move |node, message| {
+            if let Message::Ping { time: Some(time), .. } | Message::Pong { time: Some(time), .. } = message {
+                time.0 = if node == ahead { time.0 + 500 } else { time.0 - 500 };
+            }
+        }));
+        cluster.sleep(secs(2));
+        version(cluster.put(ahead, "front-y", 100));
+        cluster.sleep(ms(50));
+        cluster.hold_back(3 - ahead - other, &[key("front-z")]);
+        rename(cluster, &from, "front-z");
+        version(cluster.put(other, &format!("{from}-later"), 100));
+        let [before, after] = ["front-y", &format!("{from}-later")].map(|name| match cluster.get(other, name) {
+            Ok(Response::Found { item, .. }) => item.stamp(),
+            answer => panic!("{name} has {answer:?}"),
+        });
+        assert!(before > after, "the clocks agree");
+        assert_eq!(lose(cluster, [ahead, other]), [key("front-z")].into());
+        assert_eq!(value_of(cluster, "front-z"), value);
+    });
+}
+
 /// The home has erased its decision, so the survivor's intent ends as if the move had failed.
 #[test]
 fn a_moved_value_gets_its_new_name_though_the_survivor_has_missed_only_the_resolution() {
@@ -111,6 +160,31 @@ fn leave_an_intent(misses_resolution: fn(usize, usize) -> bool) {
     });
 }
 
+/// The new name's range is the lower, and so is forced first.
+#[test]
+fn a_value_whose_acknowledged_move_the_survivor_has_only_logged_gets_its_new_name() {
+    tell_on_ranges(3, true, |cluster| {
+        let (from, to) = (name(NAMES - 1), "front-0");
+        let ([leader, other, behind], value) = (leave_behind_at(cluster, &from, to), value_of(cluster, &from));
+        cluster.cut_off_after_a_move(behind);
+        applied(cluster.call(leader, move_request(&from, to)));
+        assert_eq!(cluster.retained(behind), 0);
+        assert!(lose(cluster, [leader, other]).contains(&key(to)));
+        cluster.sleep(secs(10));
+        assert_eq!([value_of(cluster, &from), value_of(cluster, to)], [None, value]);
+    });
+}
+
+/// Returns the members of the old name's range, with its leader first. The last leads neither range, and gets nothing of the new name's.
+fn leave_behind_at(cluster: &mut Cluster, from: &str, to: &str) -> [usize; 3] {
+    let [leader, mut other, mut behind] = members(cluster, from);
+    if members(cluster, to)[0] == behind {
+        (other, behind) = (behind, other);
+    }
+    cluster.hold_back(behind, &[key(to)]);
+    [leader, other, behind]
+}
+
 #[test]
 fn a_value_whose_move_the_survivor_has_only_logged_gets_its_new_name() {
     only_log_a_move(None);
@@ -125,11 +199,7 @@ fn a_value_whose_move_the_survivor_has_only_logged_gets_its_new_name_though_the_
 fn only_log_a_move(next_value: Option<&'static str>) {
     tell_on_ranges(3, true, |cluster| {
         let (from, to) = (name(NAMES - 1), "front-0");
-        let ([leader, mut other, mut behind], value) = (members(cluster, &from), value_of(cluster, &from));
-        if members(cluster, to)[0] == behind {
-            (other, behind) = (behind, other);
-        }
-        cluster.hold_back(behind, &[key(to)]);
+        let ([leader, other, behind], value) = (leave_behind_at(cluster, &from, to), value_of(cluster, &from));
         // From the move on, the leader hears no acknowledgement.
         let (mut holds_back, mut has_moved) = (cluster.script.censor.take().expect("it was just set"), false);
         cluster.script.censor = Some(Box::new(move |sender, receiver, message| {
