@@ -46,7 +46,7 @@ The trial that led here took 0.18, as plain puts of 2 KB with no check, no gets 
 | How does a client know that it may? | `Accept-Encoding` on routes and on plain puts, once format 7 is active | Trying it: a server that ignored the coding would store the patch as the value |
 | What is checked of a compressed value? | It is expanded into memory of its stated size, from the budget, and must have its checksum and just the frames and table that a node makes | Any Zstandard stream: a ranged get could then give other bytes than a whole one |
 
-The price of a tail is that S3 gives no CRC64NVME for it. The client's checksum can't be checked without the value, so it can't stand in.
+A tail has no checksum of its value. The client's can't be checked without the value, so it can't stand in, and S3 [works it out when asked](bugs/s3-gives-no-checksum-of-a-save-sent-as-edits.md).
 
 ## The client's cache
 
@@ -100,8 +100,3 @@ With 2,000 open drafts, a whole save's coding took 90 µs for 115, on a busy mac
 
 Of the nodes' 236 µs, the sockets take 83, the loops 74, folds and gets 35, and listings, lookups and checkpoints 33. A put of 8 KiB, which has no coding and no tail, takes 174, and that alone is 0.45.
 So the bytes are no longer the cost: it is what every request costs. The three loops were 90% busy, at 25 µs a save each, and 80,000 would need 12. [They wait for memory](loop.md), and no function has 3% of them but `memmove`.
-
-## Open
-
-Seed 401227, at commit 77210f41, fails in the simulator's `versions/ledger.rs`. A put is stored as a tail, and then resent whole under the same key. The ledger expects a listing to give its checksum, which an item with a tail lacks.
-No bytes are wrong. Either the tail should keep the put's checksum, or the ledger should excuse exactly those puts that were also sent as edits.

@@ -17,9 +17,11 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use oncekv_gate::Download;
 use oncekv_large::{Content, Manifest, is_large, size_bytes};
-use oncekv_types::{Attributes, ByteRange, Item, Key};
+use oncekv_types::{Attributes, ByteRange, Item, Key, checksum};
 use s3s::{Body, S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
+
+const CHECKSUM_MODE: &str = "x-amz-checksum-mode";
 
 /// The bytes that a request asks for, and the headers that go with them.
 struct Selection {
@@ -47,7 +49,7 @@ impl Call<'_> {
         let version_id = self.id_of_item(&key, &found.item).await?;
         check(&conditions, &found.item)?;
         let part = input.part_number.map(|number| (number, part_sizes(&found.item, Some(&found.bytes))));
-        let Selection { bytes, content_range, headers } = self.select(&found.item, input.range, part)?;
+        let Selection { bytes, content_range, headers } = self.select(&found.item, Some(&found), input.range, part)?;
         let body = match self.large().read(&key, found, bytes).await.map_err(failed)? {
             Content::Whole(bytes) => Body::from(bytes),
             Content::Pieces(pieces) => Body::http_body_unsync(StreamBody::new(pieces.map_ok(Frame::data))),
@@ -59,13 +61,14 @@ impl Call<'_> {
     pub async fn head_object(&self, input: HeadObjectInput) -> Reply<HeadObjectOutput> {
         let key = self.version_to_read(&input.bucket, &input.key, input.version_id.as_deref()).await?;
         let (mut item, mut stored) = (self.head(&key).await?, None);
-        if (input.part_number.is_some() && is_large(&item)) || self.rclone_lacks_md5(&item) {
+        let reads_for_checksum = self.headers.contains_key(CHECKSUM_MODE) && lacks_checksum(&item);
+        if (input.part_number.is_some() && is_large(&item)) || reads_for_checksum || self.rclone_lacks_md5(&item) {
             let found = self.download(&key).await?;
             (item, stored) = (found.item.clone(), Some(found));
         }
         let part = input.part_number.map(|number| (number, part_sizes(&item, stored.as_ref().map(|it| &*it.bytes))));
         check(&Conditions::for_read(&self.headers), &item)?;
-        let Selection { content_range, mut headers, .. } = self.select(&item, input.range, part)?;
+        let Selection { content_range, mut headers, .. } = self.select(&item, stored.as_ref(), input.range, part)?;
         if let Some(found) = stored.filter(|_| self.rclone_lacks_md5(&item)) {
             let md5 = self.md5_for_rclone(key.clone(), found).await.map_err(failed)?;
             headers.insert(rclone::MD5, md5.try_into().expect("base64 is plain text"));
@@ -79,11 +82,13 @@ impl Call<'_> {
         let key = self.version_to_read(&input.bucket, &input.key, input.version_id.as_deref()).await?;
         let asked = Vec::from_iter(input.object_attributes.iter().flat_map(|it| it.as_str().split(',')).map(str::trim));
         let (mut item, mut stored) = (self.head(&key).await?, None);
-        if asked.contains(&ObjectAttributes::OBJECT_PARTS) && is_large(&item) {
+        let [wants_parts, wants_checksum] =
+            [ObjectAttributes::OBJECT_PARTS, ObjectAttributes::CHECKSUM].map(|it| asked.contains(&it));
+        if (wants_parts && is_large(&item)) || (wants_checksum && lacks_checksum(&item)) {
             let found = self.download(&key).await?;
-            (item, stored) = (found.item, Some(found.bytes));
+            (item, stored) = (found.item.clone(), Some(found));
         }
-        let parts = part_sizes(&item, stored.as_deref()).filter(|_| asked.contains(&ObjectAttributes::OBJECT_PARTS));
+        let parts = part_sizes(&item, stored.as_ref().map(|it| &*it.bytes)).filter(|_| wants_parts);
         let described = |sums: Attributes| {
             let checksum_type = sums.get(CHECKSUM_TYPE).map(|it| it.to_owned().into());
             with_checksum!(Checksum { checksum_type, ..Default::default() }, sums)
@@ -92,7 +97,7 @@ impl Call<'_> {
             version_id: self.id_of_item(&key, &item).await?,
             last_modified: attributes::timestamp(item.modified_unix_ms),
             e_tag: asked.contains(&ObjectAttributes::ETAG).then(|| attributes::etag(&item)),
-            checksum: with_checksums(&item).filter(|_| asked.contains(&ObjectAttributes::CHECKSUM)).map(described),
+            checksum: with_checksums(&item, stored.as_ref()).filter(|_| wants_checksum).map(described),
             object_size: asked.contains(&ObjectAttributes::OBJECT_SIZE).then(|| size_bytes(&item) as i64),
             object_parts: parts.map(|sizes| GetObjectAttributesParts {
                 total_parts_count: Some(sizes.len() as i32),
@@ -135,6 +140,7 @@ impl Call<'_> {
     fn select(
         &self,
         item: &Item,
+        stored: Option<&Download>,
         range: Option<Range>,
         part: Option<(PartNumber, Option<Vec<u64>>)>,
     ) -> S3Result<Selection> {
@@ -167,8 +173,11 @@ impl Call<'_> {
         };
         let bytes = wanted.clone().unwrap_or(0..size_bytes);
         headers.insert(header::CONTENT_LENGTH, (bytes.end - bytes.start).into());
-        if bytes == (0..size_bytes) && self.headers.contains_key("x-amz-checksum-mode") {
-            headers.extend(attributes::to_headers(&with_checksums(item).unwrap_or_default(), digests::is_checksum));
+        if bytes == (0..size_bytes) && self.headers.contains_key(CHECKSUM_MODE) {
+            headers.extend(attributes::to_headers(
+                &with_checksums(item, stored).unwrap_or_default(),
+                digests::is_checksum,
+            ));
         }
         let content_range = wanted.filter(|bytes| !bytes.is_empty());
         let content_range = content_range.map(|bytes| format!("bytes {}-{}/{size_bytes}", bytes.start, bytes.end - 1));
@@ -198,11 +207,16 @@ fn validators(item: &Item) -> [(HeaderName, HeaderValue); 2] {
     ]
 }
 
+/// Whether only its bytes can tell, as after an edit, or a put that came as edits.
+fn lacks_checksum(item: &Item) -> bool {
+    oncekv_large::checksum(item).is_none() && Algorithm::stored(&item.attributes).is_none()
+}
+
 /// Its attributes, with the checksum that it came with, or else the store's own, which is S3's default too.
-fn with_checksums(item: &Item) -> Option<Attributes> {
+fn with_checksums(item: &Item, stored: Option<&Download>) -> Option<Attributes> {
     let mut attributes = item.attributes.clone();
     if Algorithm::stored(&attributes).is_none() {
-        let own = oncekv_large::checksum(item)?;
+        let own = oncekv_large::checksum(item).or_else(|| Some(checksum(&stored?.bytes)))?;
         attributes.insert(Algorithm::Crc64Nvme.header().into(), BASE64_STANDARD.encode(own.to_be_bytes()));
     }
     if !attributes.contains_key(CHECKSUM_TYPE) {

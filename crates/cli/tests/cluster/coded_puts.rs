@@ -5,6 +5,7 @@ use crate::{
     http::{Node, kv},
     relay::{Relay, Verdict},
 };
+use base64::prelude::*;
 use oncekv_client::{Builder, Client, Error};
 use oncekv_types::{checksum, hash_bytes};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -71,6 +72,23 @@ async fn a_save_travels_as_its_edits_and_does_all_that_a_put_does() {
     let whole = connect(builder().whole_values()).await;
     whole.get("k").await.unwrap();
     assert!(sent_by(&whole, whole.put("k", edit(&mut draft, 43))).await > SIZE_BYTES);
+}
+
+#[tokio::test]
+async fn s3_gives_the_checksum_of_a_save_that_travelled_as_its_edits() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, client, mut draft) = (cluster.node(1), connect(Client::builder(&cluster.endpoint())).await, text(1));
+    assert_eq!(node.s3(Node::OPEN, "PUT", "/docs", &[], b"").status, 200);
+    client.put("docs/k", draft.clone()).await.unwrap();
+    assert!(sent_by(&client, client.put("docs/k", edit(&mut draft, 1))).await < 1000);
+    let wanted = BASE64_STANDARD.encode(checksum(&draft).to_be_bytes());
+    let [mode, all] = [("x-amz-checksum-mode", "ENABLED"), ("range", "bytes=0-")];
+    for (method, headers) in [("GET", &[mode][..]), ("GET", &[mode, all]), ("HEAD", &[mode])] {
+        let answer = node.s3(Node::OPEN, method, "/docs/k", headers, b"");
+        assert_eq!(answer.header("x-amz-checksum-crc64nvme"), wanted, "{method} with {headers:?}");
+    }
+    let attributes = node.s3(Node::OPEN, "ATTRIBUTES", "/docs/k", &[("x-amz-object-attributes", "Checksum")], b"");
+    assert!(attributes.text().contains(&wanted), "{}", attributes.text());
 }
 
 #[tokio::test]

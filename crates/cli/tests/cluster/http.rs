@@ -47,6 +47,11 @@ pub fn kv(key: &str) -> String {
     format!("/v1/kv/{}", oncekv_api::encode(key))
 }
 
+fn with_headers<'a, A: S3Action<'a>>(mut action: A, headers: &[(&'a str, &'a str)]) -> A {
+    headers.iter().for_each(|&(name, text)| action.headers_mut().insert(name, text));
+    action
+}
+
 impl Node {
     /// The S3 key of a cluster that asks for no credentials.
     pub const OPEN: (&str, &str) = ("oncekv", "oncekv");
@@ -68,17 +73,18 @@ impl Node {
         let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, name.to_owned(), "us-east-1").unwrap();
         let credentials = Credentials::new(key.0, key.1);
         let url = match method {
-            "GET" => bucket.get_object(Some(&credentials), object).sign(day),
-            "HEAD" => bucket.head_object(Some(&credentials), object).sign(day),
+            "GET" => with_headers(bucket.get_object(Some(&credentials), object), headers).sign(day),
+            "HEAD" => with_headers(bucket.head_object(Some(&credentials), object), headers).sign(day),
+            "ATTRIBUTES" => {
+                let mut get = bucket.get_object(Some(&credentials), object);
+                get.query_mut().insert("attributes", "");
+                with_headers(get, headers).sign(day)
+            }
             "LIST" => bucket.list_objects_v2(Some(&credentials)).sign(day),
             "DELETE" if object.is_empty() => bucket.delete_bucket(&credentials).sign(day),
             "DELETE" => bucket.delete_object(Some(&credentials), object).sign(day),
             "PUT" if object.is_empty() => bucket.create_bucket(&credentials).sign(day),
-            "PUT" => {
-                let mut put = bucket.put_object(Some(&credentials), object);
-                headers.iter().for_each(|&(name, text)| put.headers_mut().insert(name, text));
-                put.sign(day)
-            }
+            "PUT" => with_headers(bucket.put_object(Some(&credentials), object), headers).sign(day),
             "POST" => bucket
                 .delete_objects(Some(&credentials), std::iter::empty::<&rusty_s3::actions::ObjectIdentifier>())
                 .sign(day),
@@ -89,7 +95,13 @@ impl Node {
 
     pub fn s3(&self, key: (&str, &str), method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
         let path = self.presign(key, method, path, headers);
-        exchange(self.s3_port(), if method == "LIST" { "GET" } else { method }, &path, headers, body)
+        exchange(
+            self.s3_port(),
+            if ["LIST", "ATTRIBUTES"].contains(&method) { "GET" } else { method },
+            &path,
+            headers,
+            body,
+        )
     }
 
     /// Gives a function that puts the upload's first part, and returns the status.

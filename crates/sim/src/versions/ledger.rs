@@ -3,7 +3,9 @@
 use super::Listed;
 use crate::{Cluster, Load};
 use oncekv_service::{Answer, Request, Response};
-use oncekv_types::{Action, BatchOutcome, Change, Condition, Key, Outcome, Space, Span, Version, VersionId, Write};
+use oncekv_types::{
+    Action, BatchOutcome, Change, Condition, Fingerprint, Key, Outcome, Patch, Space, Span, Version, VersionId, Write,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -18,6 +20,8 @@ pub(crate) struct Ledger {
     span: Option<Span>,
     /// When each idempotency key was first sent.
     first_sent: BTreeMap<String, Duration>,
+    /// The checksums of the puts that were sent as edits. A tail doesn't tell its value's, so whoever gives that reads the value.
+    sent_as_edits: BTreeSet<u64>,
     saved: BTreeMap<(Key, Version), Saved>,
     /// Each that was sent. Once one is acknowledged, when that was sent and answered.
     erasures: BTreeMap<(Key, Version), Option<(Duration, Duration)>>,
@@ -28,7 +32,7 @@ pub(crate) struct Ledger {
 struct Saved {
     sent: Duration,
     answered: Duration,
-    checksum: Option<u64>,
+    fingerprint: Option<Fingerprint>,
 }
 
 fn idempotency_key(request: &Request) -> Option<&String> {
@@ -39,12 +43,15 @@ fn idempotency_key(request: &Request) -> Option<&String> {
     }
 }
 
-/// Each with the checksum of its value, if the request tells that.
-fn versions_made(request: &Request, response: &Response) -> Vec<(Key, Version, Option<u64>)> {
+/// Each with the size and checksum of its value, if the request tells that.
+fn versions_made(request: &Request, response: &Response) -> Vec<(Key, Version, Option<Fingerprint>)> {
     match (request, response) {
         (Request::Write(Write { key, change, .. }), Response::Written(outcome)) => match (change, *outcome) {
             (Change::Put { value, .. }, Outcome::Stored { version, .. }) => {
-                vec![(key.clone(), version, Some(value.fingerprint().checksum))]
+                vec![(key.clone(), version, Some(value.fingerprint()))]
+            }
+            (Change::Patch(Patch { put: Some(put), .. }), Outcome::Stored { version, .. }) => {
+                vec![(key.clone(), version, Some(put.fingerprint))]
             }
             (_, Outcome::Stored { version, .. } | Outcome::Marked { id: VersionId::Named(version) }) => {
                 vec![(key.clone(), version, None)]
@@ -53,9 +60,9 @@ fn versions_made(request: &Request, response: &Response) -> Vec<(Key, Version, O
         },
         (Request::Batch(batch), Response::Batched(BatchOutcome::Applied(id))) => {
             let each = batch.operations.iter().enumerate().flat_map(|(number, operation)| {
-                let stored = |checksum| (operation.key.clone(), id.version(number), checksum);
+                let stored = |fingerprint| (operation.key.clone(), id.version(number), fingerprint);
                 match &operation.action {
-                    Action::Put { value, .. } => vec![stored(Some(value.fingerprint().checksum))],
+                    Action::Put { value, .. } => vec![stored(Some(value.fingerprint()))],
                     Action::Edit(_) | Action::Copy(_) => vec![stored(None)],
                     Action::Move(source) => vec![stored(None), (source.key.clone(), id.0, None)],
                     Action::Delete => vec![(operation.key.clone(), id.0, None)],
@@ -78,6 +85,9 @@ impl Ledger {
         if let Request::Write(Write { key, change: Change::Erase(VersionId::Named(version)), .. }) = request {
             self.erasures.entry((key.clone(), *version)).or_default();
         }
+        if let Request::Write(Write { change: Change::Patch(Patch { put: Some(put), .. }), .. }) = request {
+            self.sent_as_edits.insert(put.fingerprint.checksum);
+        }
     }
 
     pub fn on_answer(&mut self, request: &Request, answer: &Answer, sent: Duration, answered: Duration) {
@@ -86,9 +96,9 @@ impl Ledger {
         if let Request::Write(Write { key, change: Change::Erase(VersionId::Named(version)), .. }) = request {
             self.erasures.entry((key.clone(), *version)).or_default().get_or_insert((sent, answered));
         }
-        for (key, version, checksum) in versions_made(request, response) {
+        for (key, version, fingerprint) in versions_made(request, response) {
             if span.contains(&key) {
-                self.saved.entry((key, version)).or_insert(Saved { sent, answered, checksum });
+                self.saved.entry((key, version)).or_insert(Saved { sent, answered, fingerprint });
             }
         }
     }
@@ -105,7 +115,11 @@ impl Ledger {
             assert!(!is_erased, "erased version: {name:?} is listed");
             if let Some(saved) = self.saved.get(&name) {
                 let checksum = value.as_ref().map(|value| value.fingerprint().checksum).or(item.checksum());
-                assert!(saved.checksum.is_none_or(|it| Some(it) == checksum), "wrong version: {name:?} has {value:?}");
+                let fits = |put: Fingerprint| {
+                    item.size_bytes() == u64::from(put.size_bytes)
+                        && checksum.map_or(self.sent_as_edits.contains(&put.checksum), |it| it == put.checksum)
+                };
+                assert!(saved.fingerprint.is_none_or(fits), "wrong version: {name:?} has {item:?}, {value:?}");
                 let later = listed[..place].iter().filter(|it| it.0 == *key);
                 for later in later.filter_map(|it| self.saved.get(&(key.clone(), it.1.version))) {
                     assert!(saved.sent <= later.answered, "wrong version: {name:?} is listed after an older one");
