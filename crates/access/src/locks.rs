@@ -29,13 +29,13 @@ pub struct CopiedRules {
 }
 
 impl Access {
-    /// As of now, with the prefix's source if it is a copy.
-    pub async fn rules_to_copy(&self, prefix: &str) -> Result<(CopiedRules, Option<String>), Error> {
+    /// As of now, with the prefix's lock if it is a copy.
+    pub async fn rules_to_copy(&self, prefix: &str) -> Result<(CopiedRules, Option<CopyLock>), Error> {
         let own = self.all_rules().await?;
         // Its serial comes later, and so is no less than theirs.
         let serial_floor = self.rules.serial().await? + serial_offset(&own) + 1;
-        let source = copies(&own).remove(prefix);
-        Ok((copied(exported(own), prefix, serial_floor), source))
+        let lock = own.get(prefix).and_then(|rules| rules.copy.clone());
+        Ok((copied(exported(own), prefix, serial_floor), lock))
     }
 
     /// The copies that share keys with the prefix, and a number that rises whenever any copy ends.
@@ -64,6 +64,7 @@ impl Access {
         grant: &Grant,
         prefix: &str,
         source: &str,
+        switch_eras: Option<u64>,
     ) -> Result<(), AccessError> {
         if source.len() > MAX_SOURCE_BYTES {
             return Err(AccessError::Invalid("the name of a copy's source is at most 512 bytes"));
@@ -73,7 +74,8 @@ impl Access {
             if copies(table).keys().any(overlaps) {
                 return Err(AccessError::OverlapsCopy);
             }
-            table.entry(prefix.into()).or_default().copy.get_or_insert_default().source = source.into();
+            let lock = table.entry(prefix.into()).or_default().copy.get_or_insert_default();
+            (lock.source, lock.switch_eras) = (source.into(), switch_eras);
             Ok(())
         };
         self.write_table(through, |table| within_share(grant, table, lock)).await?;

@@ -272,7 +272,7 @@ impl<T: Transport> Mirror<T> {
         let promotion = if !own.state.has_ended() {
             // So that the source takes no writes for as short a time as can be.
             self.run(Until::CaughtUp).await?;
-            source.lock(&self.options.target_name, sites.there.plan.as_ref().map(|plan| plan.version)).await?;
+            source.lock_for_switch(&self.options.target_name, &sites.there).await?;
             self.promote_once_equal().await?
         } else if source.settings().await?.copy_of.is_some() {
             promote_if(target, Unsealed::Drop, Some(own.generation)).await?

@@ -51,15 +51,19 @@ pub(crate) async fn promote_if<T: Transport>(
             (None, Some(source)) => {
                 begin(target, &notes, source, 0, |plan| plan.state = State::Promoting).await.map(drop)
             }
-            // A switch has locked it and has not ended, or `recover` has lost its plan. Nothing tells which.
+            // A switch has locked it and has not ended, or `recover` has lost its plan.
             (None, None) if target.settings().await?.copy_of.is_some() => {
-                return target.unlock(None).await.map(|()| Promotion { progress: None, is_whole: false });
+                let is_whole = is_only_locked(target, &notes).await?;
+                return target.unlock(None).await.map(|()| Promotion { progress: None, is_whole });
             }
             (None, None) => Err(Error::Unfit("the target has no copy of exactly this prefix")),
             (Some(plan), _) if plan.note.state == State::Promoted => {
+                // `recover` may have brought this plan back, in place of a later copy's.
+                let is_whole = plan.note.base.is_some() && plan.note.eras == notes.eras;
+                let is_whole = is_whole || is_only_locked(target, &notes).await?;
                 target.unlock(Some(plan.version)).await?;
                 let behind = |it: Progress| Progress { lag_seconds: lag_seconds(&plan), ..it };
-                return Ok(Promotion { progress: notes.progress().map(behind), is_whole: plan.note.base.is_some() });
+                return Ok(Promotion { progress: notes.progress().map(behind), is_whole });
             }
             (Some(plan), _) if plan.note.state == State::Promoting => {
                 if generation.is_none() {
@@ -81,6 +85,11 @@ pub(crate) async fn promote_if<T: Transport>(
             return Err(error);
         }
     }
+}
+
+/// For a site with no plan under way: whether a switch has locked it, and no `recover` since can have lost such a plan.
+async fn is_only_locked<T: Transport>(site: &Site<T>, notes: &Notes) -> Result<bool> {
+    Ok(site.settings().await?.switch_eras == Some(notes.eras))
 }
 
 fn lag_seconds(plan: &Noted<Plan>) -> f64 {

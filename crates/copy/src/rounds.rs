@@ -174,7 +174,8 @@ impl Rounds {
         if plan.note.settings != Some(settings) {
             // So the next round writes them too, if this write is late.
             target.revise(&mut plan, |plan| plan.settings = None).await?;
-            match target.set_settings(&CopySettings { copy_of: None, ..wanted }, plan.version).await {
+            match target.set_settings(&CopySettings { copy_of: None, switch_eras: None, ..wanted }, plan.version).await
+            {
                 Err(Error::Refused { code, .. }) if code == "not_a_copy" => return Err(Error::Overtaken),
                 result => result?,
             }

@@ -280,7 +280,13 @@ impl<T: Transport> Site<T> {
 
     /// Afterwards no client's write or expiry changes the prefix.
     pub(crate) async fn lock(&self, source: &str, plan: Option<Version>) -> Result<()> {
-        self.change_table(Method::PUT, "/v1/copy", json(&Lock { source: source.into() }), plan).await
+        self.change_table(Method::PUT, "/v1/copy", json(&Lock { source: source.into(), switch_eras: None }), plan).await
+    }
+
+    /// The same, for a source that has these notes, and keeps its own state until its plan makes it a copy.
+    pub(crate) async fn lock_for_switch(&self, target: &str, notes: &Notes) -> Result<()> {
+        let lock = Lock { source: target.into(), switch_eras: Some(notes.eras) };
+        self.change_table(Method::PUT, "/v1/copy", json(&lock), notes.plan.as_ref().map(|plan| plan.version)).await
     }
 
     pub(crate) async fn unlock(&self, plan: Option<Version>) -> Result<()> {

@@ -62,7 +62,7 @@ impl Cluster {
             ..PrefixRules::default()
         };
         let mut rules = Vec::from_iter(prefixes.iter().map(|&(prefix, keep)| (prefix, rules(keep))));
-        let copy = Some(oncekv_types::CopyLock { source: "the load".into(), inherited: None });
+        let copy = Some(oncekv_types::CopyLock { source: "the load".into(), ..Default::default() });
         rules.extend(locked.map(|prefix| (prefix, PrefixRules { copy, ..PrefixRules::default() })));
         let copy = self.table(&rules, 1 + self.now.as_micros() as u64);
         self.versions.rules = Some(Request::ShareTable(copy.into(), Moment::default()));

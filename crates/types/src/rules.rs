@@ -47,6 +47,9 @@ pub struct CopyLock {
     /// What the source's shorter prefixes say of these keys, once its rules have been copied.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inherited: Option<Box<PrefixRules>>,
+    /// If a switch has locked its source: the [eras](crate::Point::eras) of that site's notes at the time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub switch_eras: Option<u64>,
 }
 
 /// One with neither part exempts its keys from the rule of a shorter prefix.

@@ -18,6 +18,9 @@ pub struct CopySettings<Buckets = BTreeMap<String, serde_json::Value>> {
     /// Only in an answer: its source, if it is a copy itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy_of: Option<String>,
+    /// Only in an answer: as in [`Lock`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub switch_eras: Option<u64>,
 }
 
 /// The body of `PUT /v1/copy`.
@@ -26,4 +29,7 @@ pub struct CopySettings<Buckets = BTreeMap<String, serde_json::Value>> {
 pub struct Lock {
     /// For people to read.
     pub source: String,
+    /// If a switch locks its source: that site's [`Notes::eras`](super::Notes::eras).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub switch_eras: Option<u64>,
 }

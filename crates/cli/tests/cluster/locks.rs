@@ -11,7 +11,7 @@ fn call(node: Node, method: &str, rest: &str, prefix: &str, body: &str) -> Answe
     exchange(node.port, method, &format!("/v1/copy{rest}?prefix={prefix}"), &[], body.as_bytes())
 }
 
-fn lock(node: Node, prefix: &str) -> Answer {
+pub fn lock(node: Node, prefix: &str) -> Answer {
     call(node, "PUT", "", prefix, r#"{"source":"east"}"#)
 }
 

@@ -19,23 +19,23 @@ impl Api {
     pub(crate) async fn copy_settings(&self, mut call: Call) -> Result<Reply, Failure> {
         let prefix = call.only_prefix()?;
         let read = async || {
-            let ((rules, copy_of), are_unconfirmed) =
-                self.read_rules(&call, self.access.rules_to_copy(&prefix)).await?;
+            let ((rules, lock), are_unconfirmed) = self.read_rules(&call, self.access.rules_to_copy(&prefix)).await?;
             let CopiedRules { within: mut rules, mut inherited, serial_floor } = rules;
             // `recover` may have brought back one that was removed or lengthened.
             if are_unconfirmed {
                 rules.values_mut().chain([&mut inherited]).for_each(|rules| *rules = rules.clone().harmless());
             }
             let buckets = self.buckets.export_for(&call.grant, &prefix).await?;
-            Ok(CopySettings { rules, inherited, serial_floor, buckets, copy_of })
+            let (copy_of, switch_eras) = lock.map_or((None, None), |lock| (Some(lock.source), lock.switch_eras));
+            Ok(CopySettings { rules, inherited, serial_floor, buckets, copy_of, switch_eras })
         };
         self.counted_json(&call, read).await
     }
 
     pub(crate) async fn lock_copy(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
         let (prefix, through) = self.admit_to_copy(&mut call).await?;
-        let Lock { source } = self.read_json(&call, upload).await?;
-        self.access.lock_copy(&*through, &call.grant, &prefix, &source).await?;
+        let Lock { source, switch_eras } = self.read_json(&call, upload).await?;
+        self.access.lock_copy(&*through, &call.grant, &prefix, &source, switch_eras).await?;
         super::turns::end_turns(&call, &prefix).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }

@@ -249,6 +249,24 @@ fn a_promotion_says_so_if_recover_has_taken_writes_from_the_target() {
     assert_eq!(mirror(&source, &target, "--promote").json()["is_whole"], false);
 }
 
+/// The survivor has a copy's lock, and either no plan or the one of an earlier promotion.
+#[test]
+fn a_promotion_says_so_if_recover_has_taken_the_target_s_plan() {
+    let story = |was_promoted: bool| {
+        let ([source], target) = (sites(), Cluster::start("--set repair.after=1s"));
+        if was_promoted {
+            mirror_each(&source, &target, &["--once", "--promote"]);
+        }
+        assert_eq!(crate::locks::lock(target.node(1), "").status, 204);
+        let _survivor = lose_writes(&target, || {
+            put(&source, "a", "first");
+            source.run(&format!("mirror '' --once --resume --to http://127.0.0.1:{}", target.node(2).port)).text();
+        });
+        assert_eq!(mirror(&source, &target, "--promote").json()["is_whole"], false, "{was_promoted}");
+    };
+    std::thread::scope(|scope| [false, true].into_iter().for_each(|it| _ = scope.spawn(move || story(it))));
+}
+
 #[test]
 fn a_full_target_gets_the_deletes_that_make_room_once_it_is_told_to_install_them() {
     let [source, target] =

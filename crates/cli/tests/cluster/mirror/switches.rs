@@ -26,6 +26,10 @@ fn follow_manual(heading: &str, east: &Cluster, west: &Cluster) {
     }
 }
 
+fn forbidden() -> Verdict {
+    Verdict::Answer(403, serde_json::json!({ "error": "forbidden", "message": "by the test" }))
+}
+
 #[test]
 fn the_manual_s_way_to_switch_loses_no_write_that_the_source_has_acknowledged() {
     let [east, west] = sites();
@@ -56,14 +60,13 @@ fn a_switch_that_has_failed_at_any_step_can_be_run_again() {
     let [(of_east, east), (of_west, west)] = [(); 2].map(|()| Relay::with_cluster());
     put(&east, "a", "first");
     mirror(&east, &west, "--once").text();
-    let forbidden = || Verdict::Answer(403, serde_json::json!({ "error": "forbidden", "message": "by the test" }));
     for (relay, words) in [
         (&of_east, "PUT /v1/copy?"),
         (&of_west, "DELETE /v1/copy?"),
         (&of_east, "PUT /v1/copy/notes"),
         (&of_east, "POST /v1/copy/write"),
     ] {
-        at_each(relay, words, move |_| forbidden());
+        at_each(relay, words, |_| forbidden());
         mirror(&east, &west, "--switch").fails_with("by the test");
         relay.set(|_| Verdict::Pass);
         assert!(is_locked(&east) || is_locked(&west), "both take writes after a failure of {words}");
@@ -82,9 +85,20 @@ fn a_switch_that_is_given_up_leaves_the_source_locked_until_it_is_promoted() {
     let switch = Running(east.command(&line(&west, "--switch")).spawn().unwrap());
     until("the source is locked", || is_locked(&east));
     drop((switch, release));
-    mirror(&west, &east, "--promote").text();
+    assert_eq!(mirror(&west, &east, "--promote").json()["is_whole"], true);
     save_each(&east, &west, "a", &["later"]);
     assert_equal(&east, &west);
+}
+
+/// The switch may have gone on, and made it a copy whose plan is lost.
+#[test]
+fn the_promotion_of_a_source_that_a_switch_has_locked_warns_after_a_recover() {
+    let (east, (relay, west)) = (Cluster::start("--set repair.after=1s"), Relay::with_cluster());
+    mirror(&east, &west, "--once").text();
+    at_each(&relay, "DELETE /v1/copy?", |_| forbidden());
+    mirror(&east, &west, "--switch").fails_with("by the test");
+    let _survivor = lose_writes(&east, || {});
+    assert_eq!(mirror(&west, &east, "--promote").json()["is_whole"], false);
 }
 
 #[test]

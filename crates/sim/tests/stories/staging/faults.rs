@@ -181,7 +181,7 @@ fn recover_keeps_staged_rows_for_their_install() {
 }
 
 fn lock(cluster: &mut Cluster) {
-    let copy = Some(CopyLock { source: "elsewhere".into(), inherited: None });
+    let copy = Some(CopyLock { source: "elsewhere".into(), ..Default::default() });
     cluster.set_rules(&[(COPY, PrefixRules { copy, ..PrefixRules::default() })]);
 }
 
