@@ -11,7 +11,13 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_node::{Effect, Event};
 use oncekv_types::{NodeId, NodeInfo};
-use std::{collections::BTreeMap, io, sync::Arc, thread, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 use tokio::{sync::mpsc::UnboundedReceiver, time::timeout};
 
 /// How long the last messages of a clean stop may take.
@@ -54,13 +60,16 @@ impl Courier {
         let answered = effects.iter().filter_map(|it| if let Effect::Reply { id, .. } = it { Some(*id) } else { None });
         let mut callers = self.inbox.callers().take(answered).into_iter();
         let mut jobs = Vec::new();
-        let mut work = Vec::new();
+        let (mut work, mut receivers) = (Vec::new(), BTreeSet::new());
         for effect in effects {
             match effect {
                 Effect::Reply { answer, .. } => {
                     _ = callers.next().expect("each reply has one").map(|it| it.send(answer).is_ok())
                 }
-                Effect::Send { to, message } => self.links.get_mut(&to).expect("a peer is met first").1.send(message),
+                Effect::Send { to, message } => {
+                    self.link(to).send(message);
+                    receivers.insert(to);
+                }
                 Effect::Meet(peer) => self.meet(peer),
                 Effect::Forget(node) => self.peers.forget(node),
                 Effect::Footing(footing) => self.peers.set_footing(footing),
@@ -79,7 +88,11 @@ impl Courier {
         let inbox = self.inbox.clone();
         self.disk.submit_all(jobs, move |id, done| inbox.post(Event::Disk { id, done }));
         self.compute.spawn_all(work.into_iter().map(|it| it.into_task(self.inbox.clone())).collect());
-        self.links.values_mut().for_each(|(_, link)| link.flush());
+        receivers.into_iter().for_each(|to| self.link(to).flush());
+    }
+
+    fn link(&mut self, to: NodeId) -> &mut Link {
+        &mut self.links.get_mut(&to).expect("a peer is met first").1
     }
 
     fn meet(&mut self, peer: NodeInfo) {

@@ -109,6 +109,10 @@ impl Feed {
         }
     }
 
+    pub fn has_messages(&self) -> bool {
+        !self.waiting.is_empty() || !self.loading.is_empty()
+    }
+
     /// Takes the values if the job is one of its own.
     pub fn on_read(&mut self, job: JobId, values: &mut Vec<Option<Value>>) -> bool {
         let parcel = self.loading.iter_mut().find(|parcel| parcel.reading == Some(job));
