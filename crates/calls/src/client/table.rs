@@ -17,6 +17,8 @@ use tokio::time::Instant;
 
 /// What a call adds to the load beside its body.
 const CALL_BYTES: usize = 4 << 10;
+/// One with no body is mostly a get, much of whose work falls to the one thread that serves the connection.
+const BODILESS_CALL_BYTES: usize = 32 << 10;
 const LEAST_CREDIT_BYTES: usize = ANSWER_WINDOW_BYTES / 16;
 /// A shorter chunk is copied, or it would keep a whole buffer for as long as its caller takes.
 const COPIED_BYTES: usize = 4 << 10;
@@ -122,8 +124,11 @@ impl<B> Table<B> {
         if self.is_retired {
             return Err(Failure::NotTaken("the connection is closing".into()));
         }
-        let (load_bytes, is_large) = (CALL_BYTES + request.body_bytes, request.body_bytes > LARGE_BYTES);
-        let queue = if request.body_bytes == 0 { &mut self.bodiless } else { &mut self.uploads };
+        let is_large = request.body_bytes > LARGE_BYTES;
+        let (queue, load_bytes) = match request.body_bytes {
+            0 => (&mut self.bodiless, BODILESS_CALL_BYTES),
+            body_bytes => (&mut self.uploads, CALL_BYTES + body_bytes),
+        };
         let id = self.calls.insert(Call {
             stage: Stage::Queued,
             request: Some(request),
