@@ -272,8 +272,8 @@ impl Api {
         }
         match route.handler {
             _ if let Some(version) = &version => Box::pin(self.route_version(&call, name, version)).await,
-            Handler::Get => self.get(&call, kv::key(&call, name, Role::ReadOnly)?).await,
-            // This future is copied several times as it is made, so the writes' state is kept out of it.
+            // This future is copied several times as it is made, so the handlers' state is kept out of it.
+            Handler::Get => Box::pin(self.get(&call, kv::key(&call, name, Role::ReadOnly)?)).await,
             Handler::Put if call.head.headers.contains_key(coded::VALUE) => {
                 Box::pin(self.put_coded(&call, name, upload)).await
             }
