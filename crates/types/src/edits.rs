@@ -3,10 +3,11 @@
 //! A *patch* is a run of edits. Each is a line `OFFSET REMOVED ADDED`, in decimal bytes, and then `ADDED` raw bytes.
 //! Offsets are in the old value, ascend, and don't overlap. The offset `end` is the old value's length.
 
-use crate::{Attributes, Fingerprint, Item, MAX_VALUE_BYTES, Patches, Value, Version, format};
+use crate::{Attributes, Fingerprint, Item, MAX_VALUE_BYTES, Patches, Value, Version, checksum_after_parts, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::{fmt::Display, io::Write as _};
 
 /// No [`Tail`] is longer. One is let grow this far while appends queue for its key, since only a round's last can fold it.
 pub const MAX_TAIL_BYTES: usize = 32 << 10;
@@ -32,8 +33,9 @@ impl<'a> Edit<'a> {
 
     /// Adds it to a patch.
     pub fn write(&self, patch: &mut Vec<u8>) {
-        let offset = self.offset.map_or("end".into(), |offset| offset.to_string());
-        patch.extend_from_slice(format!("{offset} {} {}\n", self.removed_bytes, self.added.len()).as_bytes());
+        let offset: &dyn Display = self.offset.as_ref().map_or(&"end", |offset| offset);
+        patch.reserve(MAX_LINE_BYTES + self.added.len());
+        writeln!(patch, "{offset} {} {}", self.removed_bytes, self.added.len()).expect("a vector grows");
         patch.extend_from_slice(self.added);
     }
 
@@ -54,8 +56,9 @@ impl<'a> Edit<'a> {
 }
 
 fn number(digits: &[u8]) -> Option<u64> {
-    digits.first().filter(|first| first.is_ascii_digit())?;
-    str::from_utf8(digits).ok()?.parse().ok()
+    digits.first()?;
+    let append = |number: u64, &digit| number.checked_mul(10)?.checked_add(char::from(digit).to_digit(10)?.into());
+    digits.iter().try_fold(0, append)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -269,7 +272,7 @@ impl Item {
     }
 
     fn checksum_with(&self, patch: &[u8]) -> u64 {
-        self.fingerprint.after_append(patch).after_append(b"\n").checksum
+        checksum_after_parts(self.fingerprint.checksum, &[patch, b"\n"])
     }
 
     /// Without its tail: the value that its form and its blobs give.

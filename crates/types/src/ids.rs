@@ -128,10 +128,13 @@ impl FromStr for Unique {
 
     fn from_str(text: &str) -> Result<Self, BadVersion> {
         let (boot, serial) = text.strip_prefix('v').and_then(|rest| rest.split_once('.')).ok_or(BadVersion)?;
-        let hex = |digits| u64::from_str_radix(digits, 16).map_err(|_| BadVersion);
-        let parsed = Self { boot: BootId(hex(boot)?), serial: hex(serial)? };
         // Versions are compared as text, so another spelling of the same numbers is another version.
-        (parsed.to_string() == text).then_some(parsed).ok_or(BadVersion)
+        let hex = |digits: &str| {
+            let is_lowercase = digits.bytes().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'));
+            let is_as_printed = is_lowercase && (digits == "0" || !digits.starts_with('0'));
+            u64::from_str_radix(digits, 16).ok().filter(|_| is_as_printed).ok_or(BadVersion)
+        };
+        Ok(Self { boot: BootId(hex(boot)?), serial: hex(serial)? })
     }
 }
 
