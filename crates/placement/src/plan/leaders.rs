@@ -27,6 +27,13 @@ impl Planner<'_> {
         ranges.count as f64 + if self.outlook.heavy { load } else { 0.0 }
     }
 
+    /// What it leads. Under load each of its stand-ins counts as half a leadership, since no balance can even those out.
+    fn duties(&self, node: &Node) -> Sum {
+        let (Sum { count, bytes, load }, more) =
+            (node.leads, if self.outlook.heavy { node.waiting } else { Sum::default() });
+        Sum { count: count + more.count / 2, bytes, load: load + more.load / 2 }
+    }
+
     fn may_lead(&self, node: &Node) -> bool {
         let is_as_reachable = node.broken_links() <= self.node(self.leader).broken_links();
         // Its copies need all of its disk, and no client should wait for that.
@@ -58,8 +65,8 @@ impl Planner<'_> {
 
     /// Whether the successor has so much less to do that it should lead the range.
     fn is_lighter(&self, successor: &Node, range: &Range) -> bool {
-        let (all, this) = (self.weight(self.node(self.leader).leads), self.weight(range.footprint.size));
-        let (theirs, advantage) = (self.weight(successor.leads), self.advantage(successor));
+        let (all, this) = (self.weight(self.duties(self.node(self.leader))), self.weight(range.footprint.size));
+        let (theirs, advantage) = (self.weight(self.duties(successor)), self.advantage(successor));
         if self.must_leave() {
             true
         } else if self.now - range.elected < self.settings.leader_rest {
@@ -92,7 +99,8 @@ impl Planner<'_> {
     fn is_due(&self, successor: &Node) -> bool {
         let leader = self.node(self.leader);
         self.must_leave()
-            || ((successor.leads.count + 1) as f64) < self.advantage(successor) * leader.leads.count as f64
+            || ((self.duties(successor).count + 1) as f64)
+                < self.advantage(successor) * self.duties(leader).count as f64
             || leader.leads_too_much.has_lasted(self.now, self.settings.load_window)
     }
 
@@ -102,7 +110,7 @@ impl Planner<'_> {
         let limit = self.orders.len() + MOST_HAND_OVERS;
         for id in ids {
             let due = self.successors(self.range(id)).filter(|node| self.is_due(node));
-            let burden = |node: &Node| self.weight(node.leads) * node.strain.cost();
+            let burden = |node: &Node| self.weight(self.duties(node)) * node.strain.cost();
             let best = due.min_by(|a, b| burden(a).total_cmp(&burden(b))).map(|node| node.id);
             if let Some(to) = best.filter(|_| self.orders.len() < limit) {
                 self.order(Order::Lead { range: id, to });

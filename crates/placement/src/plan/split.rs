@@ -6,7 +6,7 @@ use super::Planner;
 use crate::{
     Settings,
     atlas::Atlas,
-    node::Node,
+    node::{Node, Slot},
     range::{Lineage, Range},
     shares::Outlook,
 };
@@ -74,6 +74,8 @@ impl Planner<'_> {
             let uneven = node.excess_bytes().abs().max(-self.outlook.least_excess_bytes) > self.bytes_tolerance(node);
             uneven && node.fair_bytes > 0.0 && range.tally.stored_bytes as f64 > node.fair_bytes / PARTS_FOR_BYTES
         };
+        // Its excess can't move, and it has no time to spare.
+        let stands_in = |&slot: &Slot| self.outlook.heavy && self.node(slot).waiting.count > 0;
         range.tally.keys > 1
             && range.tally.stored_bytes > self.settings.trifle_bytes() * 8
             && self.now - range.resized >= self.settings.load_settles_after
@@ -81,6 +83,7 @@ impl Planner<'_> {
             && self.agenda.precedence.allows_balance(self.now)
             && !self.agenda.precedence.is_hurried(self.now)
             && range.footprint.homes.iter().any(|&slot| too_large_for(self.node(slot)))
+            && !range.footprint.homes.iter().any(stands_in)
     }
 
     fn is_too_busy(&self, range: &Range) -> bool {

@@ -1,10 +1,11 @@
 use crate::{
-    model::{Cluster, Layout, MIB},
+    model::{Cluster, Layout, MIB, Traffic},
     repair::{filled, fullest_percent},
 };
 use oncekv_placement::RepairMarks;
 use oncekv_service::Health;
 use oncekv_types::{NodeId, REPLICAS};
+use std::time::Duration;
 
 /// A repair here takes minutes.
 fn slow_layout() -> Layout {
@@ -35,6 +36,23 @@ fn every_range_has_three_votes_long_before_three_copies_and_the_zone_shares_them
     assert!(zone.iter().all(|node| node.stand_ins.unwrap().abs_diff(all / zone.len() as u64) <= 2), "{zone:?}");
     cluster.run_until(600, |cluster| cluster.status().health == Health::Healthy);
     assert!(cluster.is_protected(3));
+}
+
+#[test]
+fn under_load_stand_ins_come_over_a_quarter_of_a_minute_and_their_nodes_lead_less() {
+    let mut cluster = Layout { zones: 3, repair_after: Duration::from_secs(600), ..Layout::new(12, 240) }.build();
+    cluster.traffic = Some(Traffic::uniform(20 * MIB));
+    cluster.run(60);
+    let lost = cluster.nodes[&NodeId::of("n1")].replicas;
+    cluster.stop(|info| info.name == "n1");
+    cluster.run(50);
+    cluster.suspend();
+    cluster.run(5);
+    assert!((lost / 5..lost / 2).contains(&cluster.costs.stand_ins), "{} of {lost}", cluster.costs.stand_ins);
+    cluster.run_until(15, has_three_votes);
+    let nodes = cluster.status().nodes;
+    let leaders = |in_zone| nodes.iter().filter(move |it| it.up && (it.zone == "z1") == in_zone).map(|it| it.leaders);
+    assert!(leaders(true).max() < leaders(false).min(), "{}", cluster.summary());
 }
 
 #[test]

@@ -22,6 +22,7 @@ pub struct Layout {
     /// The chance of a message being lost, of its being repeated, and of its being late.
     pub fault_rate: f64,
     pub keeps_routes: bool,
+    pub repair_after: Duration,
     pub seed: u64,
 }
 
@@ -40,6 +41,7 @@ impl Layout {
             send_bytes_per_s: 50 * MIB,
             fault_rate: 0.03,
             keeps_routes: false,
+            repair_after: Duration::from_secs(8),
             seed: 1,
         }
     }

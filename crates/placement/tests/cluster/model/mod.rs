@@ -131,7 +131,7 @@ impl Cluster {
     }
 
     pub fn settings(&self) -> Settings {
-        Settings::new(self.layout.range_max_bytes, u64::MAX, Duration::from_secs(8))
+        Settings::new(self.layout.range_max_bytes, u64::MAX, self.layout.repair_after)
     }
 
     fn step(&mut self) {
