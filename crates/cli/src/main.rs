@@ -32,13 +32,13 @@ struct Arguments {
 enum Command {
     /// Run a cluster on this machine, one process a node
     Dev(run::dev::Options),
-    /// Let a founder's empty folder found a new cluster. Run it once, before that node's first `serve`
+    /// Let a founder's empty data directory found a new cluster. Run it once, before that node's first `serve`
     Init(run::init::Options),
     /// Run one node
     Serve(run::serve::Options),
     /// Make a cluster's certificates and first admin key
     Secrets(run::secrets::Options),
-    /// Check a stopped node's data folder
+    /// Check a stopped node's data directory
     Inspect(run::inspect::Options),
     /// Store a file, or standard input, under a key
     Put(data::single::Put),
@@ -58,7 +58,7 @@ enum Command {
     Versions(data::versions::Options),
     /// Copy a file or a folder to the store, or from it
     Cp(data::copy::Options),
-    /// Save the keys under a prefix, or their changes, to a tar archive, a folder or a bucket
+    /// Save the keys under a prefix, or their changes, to a tar archive, a directory or a bucket
     Backup(backup::create::Options),
     /// Store the keys in a backup, or the files in any tar archive
     Restore(backup::restore::Options),
@@ -86,7 +86,7 @@ enum Command {
     FinishUpgrade(admin::upgrade::Options),
     /// After losing most of a range's disks for good, go on with what is left. This may lose data
     Recover(admin::recover::Options),
-    /// Make a stopped node's folder a cluster of its own, for good, to get at data that only it has
+    /// Make a stopped node a cluster of its own, for good, to get at data that only it has
     Rescue(run::rescue::Options),
     /// Create, list or revoke access keys
     #[command(subcommand)]
