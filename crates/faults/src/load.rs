@@ -3,10 +3,11 @@
 //! Each stays with one node whatever it answers, so that a node that is cut off keeps being asked.
 
 use crate::{
-    client::{BOTH, BatchPlan, Change, Client, Found, Reader, ScanPlan, Shared, Upload},
+    client::{BOTH, BatchPlan, Change, Client, Found, Reader, Revoker, ScanPlan, Shared, Tagged, Upload},
     text,
 };
 use oncekv_history::{Condition, Outcome, Span};
+use oncekv_types::Format;
 use rand::{
     RngExt, SeedableRng,
     rngs::SmallRng,
@@ -46,7 +47,7 @@ pub struct Pace {
 pub enum Release {
     /// It may be unable to edit a value, to delete a prefix, or to make a batch.
     Any,
-    /// The last release has all that the load uses, too.
+    /// The last release has all that the load uses, too. It makes tokens, forms and tags only if format 7 is active as it begins.
     This,
 }
 
@@ -75,27 +76,44 @@ impl Crowd {
 
     pub fn mixed_with(client: &Client, prefix: &str, pace: Pace, seed: u64, oldest: Release) -> Self {
         let (mut crowd, client) = (Self::default(), client.sharing(Shared::new(&client.access, BREAK_ODDS)));
-        for id in 0..pace.clients {
+        let is_seventh =
+            oldest == Release::This && client.status().is_ok_and(|it| it.formats().active >= Format::SEVENTH);
+        let has_browser = is_seventh && client.endpoint().s3.is_some();
+        for id in (0..pace.clients).chain(has_browser.then_some(pace.clients + 2)) {
             // Among each node's clients, the second is impatient and the third speaks S3.
-            let (mut client, role) = (client.sibling(id), id / client.nodes() % 4);
+            let is_browser = id >= pace.clients;
+            let (mut client, role) = (client.sibling(id), if is_browser { 2 } else { id / client.nodes() % 4 });
             if role == 1 {
                 client = client.giving_up_after(Duration::from_millis(700));
             }
             let s3 = role == 2 && client.endpoint().s3.is_some();
+            let has_tokens = is_seventh && client.access.token.is_some();
+            let mut other = has_tokens.then(|| client.with_token(prefix).ok()).flatten();
             let both = format!("{prefix}{BOTH}/");
             let prefix = format!("{prefix}{}/", if s3 { "s3" } else { "http" });
             let rng = SmallRng::seed_from_u64(seed.wrapping_add(id as u64));
-            let (versions, sent, abandoned) = Default::default();
-            let mut user = User { client, prefix, both, s3, oldest, rng, versions, sent, abandoned };
+            let (versions, sent, abandoned, tagged) = Default::default();
+            let mut user = User { client, prefix, both, s3, oldest, rng, versions, sent, abandoned, tagged };
             crowd.add(move || {
-                let answered = user.step();
-                let rest_ms = if answered { user.rng.random_range(0..=pace.rest_ms * 2) } else { 50 };
+                // It goes back and forth between its access key and its token.
+                other.iter_mut().for_each(|other| std::mem::swap(other, &mut user.client));
+                let answered = if is_browser { user.post_or_tag() } else { user.step() };
+                let rest_ms = if answered && !is_browser { user.rng.random_range(0..=pace.rest_ms * 2) } else { 50 };
                 thread::sleep(Duration::from_millis(rest_ms));
             });
         }
         crowd.add_reader(client.sibling(pace.clients), Reader::new(format!("{prefix}http/"), false), seed);
         crowd.add_reader(client.sibling(pace.clients + 1), Reader::new(format!("{prefix}http/f0/"), true), !seed);
         crowd
+    }
+
+    /// For an admin's client, in a cluster that has credentials on.
+    pub fn add_revoker(&mut self, client: Client) {
+        let mut revoker = Revoker::default();
+        self.add(move || {
+            revoker.step(&client.at(rand::random_range(0..client.nodes())));
+            thread::sleep(Duration::from_millis(200));
+        });
     }
 
     /// It goes from node to node, since a point works on any.
@@ -143,6 +161,7 @@ struct User {
     sent: Vec<(Instant, Change)>,
     /// Uploads that failed, and would take up space for a day.
     abandoned: Vec<Upload>,
+    tagged: Option<Tagged>,
 }
 
 impl User {
@@ -154,6 +173,7 @@ impl User {
             12..17 if self.oldest == Release::This && !self.s3 => self.batch(),
             0..40 => self.write(key, true),
             40..48 => self.write(key, false),
+            48 if self.client.access.is_token() => self.get(key),
             48 if self.oldest != Release::Any && !self.s3 && self.rng.random_bool(0.3) => self.delete_folder(),
             48 => self.delete_many(),
             49..53 => self.replay(),
@@ -308,6 +328,22 @@ impl User {
             self.sent.swap_remove(self.rng.random_range(0..32));
         }
         self.send(&self.client.clone(), &change) || self.send(&self.client.at_next(), &change)
+    }
+
+    /// At any node, it sends a form, or tags a key that others fight over, or its own object, whose tags it can check.
+    fn post_or_tag(&mut self) -> bool {
+        let (key, client) = (self.key(), self.client.at(self.rng.random_range(0..self.client.nodes())));
+        if self.rng.random_bool(0.25) {
+            return is_definite(&client.s3_post(&self.put(&key)));
+        }
+        match &mut self.tagged {
+            _ if self.rng.random_bool(0.3) => is_definite(&client.s3_tag(&key, &self.rng.random::<u64>().to_string())),
+            Some(tagged) => client.s3_check_and_tag(tagged),
+            None => {
+                self.tagged = client.s3_put_to_tag(format!("{}tagged/{:016x}", self.prefix, rand::random::<u64>()));
+                self.tagged.is_some()
+            }
+        }
     }
 
     /// Copies from a new key, so that no value is put to a key twice.

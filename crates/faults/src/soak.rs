@@ -66,7 +66,10 @@ impl Soak {
             };
             for round in 0.. {
                 let (prefix, began) = (round_prefix(round), Instant::now());
-                let crowd = Crowd::mixed(&trial.client, &prefix, self.pace, trial.rng.random());
+                let mut crowd = Crowd::mixed(&trial.client, &prefix, self.pace, trial.rng.random());
+                if bench.secure {
+                    crowd.add_revoker(trial.client.sibling(self.pace.clients + 3));
+                }
                 trial.wait(Duration::from_secs(2))?;
                 while unfinished(&nemesis) && began.elapsed() < ROUND {
                     if deck.is_empty() {

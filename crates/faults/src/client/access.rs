@@ -14,6 +14,8 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 #[derive(Clone, Default)]
 pub struct Access {
     pub(crate) token: Option<String>,
+    /// For S3, if that is a short-lived token.
+    pub(super) session: Option<Credentials>,
     authority: Option<(PathBuf, TlsConfig)>,
 }
 
@@ -28,7 +30,7 @@ impl Access {
             Ok((path.into(), config.build()))
         };
         let token = token_file.map(read).transpose()?.map(|token| token.trim().into());
-        Ok(Self { token, authority: ca_file.map(trust).transpose()? })
+        Ok(Self { token, session: None, authority: ca_file.map(trust).transpose()? })
     }
 
     pub(crate) fn tls(&self) -> TlsConfig {
@@ -46,9 +48,13 @@ impl Access {
         Some(Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into())
     }
 
+    pub(crate) fn is_token(&self) -> bool {
+        self.session.is_some()
+    }
+
     pub(crate) fn credentials(&self) -> Credentials {
         let (id, secret) = self.token.as_ref().and_then(|token| token.split_once('.')).unwrap_or(("oncekv", "oncekv"));
-        Credentials::new(id, secret)
+        self.session.clone().unwrap_or_else(|| Credentials::new(id, secret))
     }
 
     /// Passes it on to a client command of `oncekv`.

@@ -45,7 +45,7 @@ impl Client {
         self.access.token.iter().fold(request, |it, token| it.header("authorization", format!("Bearer {token}")))
     }
 
-    fn on_key(&self, method: &str, key: &str) -> Builder {
+    pub(super) fn on_key(&self, method: &str, key: &str) -> Builder {
         self.request(method, &format!("/v1/kv/{}", encode(key)))
     }
 

@@ -8,8 +8,10 @@ mod coded;
 mod http;
 mod reader;
 mod s3;
+mod s3_forms;
 mod s3_writes;
 mod shared;
+mod tokens;
 mod versions;
 
 pub use access::Access;
@@ -17,8 +19,10 @@ pub use batches::BatchPlan;
 pub use http::ScanPlan;
 pub use reader::Reader;
 pub use s3::BUCKET;
+pub use s3_forms::Tagged;
 pub use s3_writes::Upload;
 pub use shared::Shared;
+pub use tokens::Revoker;
 pub use versions::Author;
 
 use crate::record::Record;
@@ -196,7 +200,7 @@ struct Exchange {
 }
 
 enum Silence {
-    /// No connection was made, or the signature was refused by a node with a wrong clock.
+    /// No connection was made, or the signature or the token was refused by a node with a wrong clock.
     NeverTaken,
     Lost,
 }
@@ -272,7 +276,7 @@ impl Client {
         if let Some(reply) = shared.and_then(|shared| shared.send(&request, self.patience, on_answer)) {
             let during = sent_us..answered_us.unwrap_or_else(|| self.record.now_us());
             self.record.count(self.node, during.clone(), reply.as_ref().ok().map(|reply| reply.status), &described);
-            return Exchange { during, reply, request: described };
+            return self.excuse_expiry(Exchange { during, reply, request: described });
         }
         let limited = self
             .agent
@@ -299,7 +303,7 @@ impl Client {
             Err(ureq::Error::Timeout(Timeout::Connect)) => Err(Silence::NeverTaken),
             Err(_) => Err(Silence::Lost),
         };
-        Exchange { during, reply, request: described }
+        self.excuse_expiry(Exchange { during, reply, request: described })
     }
 
     pub fn add(&self, during: &Range<u64>, mut action: Action) {

@@ -29,7 +29,9 @@ impl Client {
     /// A node may refuse a signature as too old or too new if its own clock is wrong, or if half of all clocks are.
     pub(super) fn s3_send(&self, request: Builder, body: &[u8]) -> Exchange {
         let mut sent = self.send(request, body);
-        let is_for_age = |text: &str| text.contains("RequestTimeTooSkewed") || text.contains("Request has expired");
+        let is_for_age = |text: &str| {
+            ["RequestTimeTooSkewed", "Request has expired", "Policy expired"].iter().any(|it| text.contains(it))
+        };
         let refused = sent.reply.as_ref().is_ok_and(|reply| reply.status == 403 && is_for_age(&reply.text()));
         let wrong = self.record.wrong_clocks(sent.during.start);
         if refused && (wrong.contains(&self.node) || 2 * wrong.len() >= self.nodes()) {
@@ -44,7 +46,7 @@ impl Client {
         sent.reply.is_ok_and(|reply| matches!(reply.status, 200 | 409))
     }
 
-    fn get_object(&self, key: &str) -> Builder {
+    pub(super) fn get_object(&self, key: &str) -> Builder {
         signed("GET", self.bucket().get_object(Some(&self.access.credentials()), object(key)))
     }
 
