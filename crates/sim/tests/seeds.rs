@@ -59,6 +59,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "fault: drives exchange paths",
         "fault: old flash beside its drives",
         "access: a key in use was revoked",
+        "access: a token was made",
         "s3: a race was lost",
         "s3: a put saved its bucket",
         "s3: a refusal was repeated",

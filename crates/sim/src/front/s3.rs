@@ -10,6 +10,34 @@ use http::Request;
 use ring::{digest, hmac};
 use std::collections::BTreeMap;
 
+/// What S3 takes of an access key, or of a token.
+pub(super) struct Signer {
+    access_key_id: String,
+    secret_access_key: String,
+    session_token: Option<String>,
+}
+
+impl Signer {
+    pub fn of_key(token: &str) -> Self {
+        let (id, secret) = token.split_once('.').expect("it is a token");
+        Self { access_key_id: id.into(), secret_access_key: secret.into(), session_token: None }
+    }
+
+    /// From the answer that made it.
+    pub fn of_token(made: &serde_json::Value) -> Self {
+        let text = |name| made["s3"][name].as_str().expect("a token is for S3 too").to_owned();
+        let session_token = Some(text("session_token"));
+        Self { access_key_id: text("access_key_id"), secret_access_key: text("secret_access_key"), session_token }
+    }
+
+    fn sign(&self, scope: &str, text: &str) -> String {
+        let step = |key: Vec<u8>, part: &str| {
+            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), part.as_bytes()).as_ref().to_vec()
+        };
+        hex::encode(scope.split('/').chain([text]).fold(format!("AWS4{}", self.secret_access_key).into(), step))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Call {
     method: &'static str,
@@ -53,24 +81,29 @@ impl Call {
         }
     }
 
-    pub async fn send(&self, client: &Client) -> Answer {
+    pub fn signed(&self, client: &Client, signer: &Signer) -> Exchange {
         let time = humantime::format_rfc3339_seconds(client.time_of_day()).to_string().replace(['-', ':'], "");
         let Self { method, path, query, mut headers, body } =
             self.clone().header("x-amz-date", &time).header("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
         headers.insert("host", "localhost".into());
+        headers.extend(signer.session_token.clone().map(|token| ("x-amz-security-token", token)));
         let lines: String = headers.iter().map(|(name, text)| format!("{name}:{text}\n")).collect();
         let names = Vec::from_iter(headers.keys().copied()).join(";");
         let canonical = [method, &path, &query, &lines, &names, "UNSIGNED-PAYLOAD"].join("\n");
         let scope = format!("{}/us-east-1/s3/aws4_request", &time[..8]);
         let hash = hex::encode(digest::digest(&digest::SHA256, canonical.as_bytes()));
         let text = format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{hash}");
-        let (id, signature) = sign(&scope, &text);
+        let (id, signature) = (&signer.access_key_id, signer.sign(&scope, &text));
         let credentials = format!("Credential={id}/{scope}, SignedHeaders={names}, Signature={signature}");
         headers.insert("authorization", format!("AWS4-HMAC-SHA256 {credentials}"));
         headers.remove("host");
         let head = Request::builder().method(method).uri(format!("{path}?{query}"));
         let head = headers.into_iter().fold(head, |head, (name, text)| head.header(name, text));
-        let answer = client.send(Exchange::new(Port::S3, head, body)).await;
+        Exchange::new(Port::S3, head, body)
+    }
+
+    pub async fn send(&self, client: &Client) -> Answer {
+        let answer = client.send(self.signed(client, &Signer::of_key(ADMIN_TOKEN))).await;
         // A copy that takes long gets 200 first, and its error later.
         match answer.element("Code") {
             Some(_) if answer.status == 200 => Answer { status: 504, ..answer },
@@ -83,21 +116,12 @@ impl Call {
     }
 }
 
-/// Gives the admin key's id too.
-fn sign(scope: &str, text: &str) -> (&'static str, String) {
-    let (id, secret) = ADMIN_TOKEN.split_once('.').expect("it is a token");
-    let step = |key: Vec<u8>, part: &str| {
-        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), part.as_bytes()).as_ref().to_vec()
-    };
-    (id, hex::encode(scope.split('/').chain([text]).fold(format!("AWS4{secret}").into(), step)))
-}
-
 /// A form that puts a text, with an idempotency key.
-pub(super) fn form(client: &Client, bucket: &str, name: &str, text: &[u8]) -> Exchange {
+pub(super) fn form(client: &Client, signer: &Signer, bucket: &str, name: &str, text: &[u8]) -> Exchange {
     let expiration = humantime::format_rfc3339_seconds(client.time_of_day() + crate::secs(86_400)).to_string();
     let date = expiration.replace(['-', ':'], "");
     let scope = format!("{}/us-east-1/s3/aws4_request", &date[..8]);
-    let credential = format!("{}/{scope}", sign(&scope, "").0);
+    let credential = format!("{}/{scope}", signer.access_key_id);
     let fields = [
         ("bucket", bucket),
         ("key", name),
@@ -105,9 +129,11 @@ pub(super) fn form(client: &Client, bucket: &str, name: &str, text: &[u8]) -> Ex
         ("x-amz-credential", &credential),
         ("x-amz-date", &date),
     ];
-    let policy = serde_json::json!({ "expiration": expiration, "conditions": [BTreeMap::from(fields)] });
+    let session = signer.session_token.as_deref().map(|token| ("x-amz-security-token", token));
+    let fields = Vec::from_iter(fields.into_iter().chain(session));
+    let policy = serde_json::json!({ "expiration": expiration, "conditions": [BTreeMap::from_iter(fields.clone())] });
     let policy = BASE64_STANDARD.encode(policy.to_string());
-    let (signature, text) = (sign(&scope, &policy).1, String::from_utf8_lossy(text));
+    let (signature, text) = (signer.sign(&scope, &policy), String::from_utf8_lossy(text));
     let parts = fields.into_iter().chain([("policy", &*policy), ("x-amz-signature", &signature), ("file", &text)]);
     let part = |(name, text)| format!("--edge\r\nContent-Disposition: form-data; name={name}\r\n\r\n{text}\r\n");
     let head = Request::post(format!("/{bucket}")).header("content-type", "multipart/form-data; boundary=edge");

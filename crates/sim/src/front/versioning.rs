@@ -7,7 +7,8 @@ use super::{
     copies::await_newest_format,
     objects::create_bucket,
     rules::{destroy_all, set_rule},
-    s3::{Call, form},
+    s3::{Call, Signer, form},
+    server::ADMIN_TOKEN,
 };
 use crate::ms;
 use bytes::Bytes;
@@ -103,7 +104,8 @@ impl Object<'_> {
         if self.client.chance(70) {
             return self.write(self.call("PUT", None).body(body.clone()), Some(body)).await;
         }
-        let answer = self.client.insist_on(&form(self.client, &self.bucket, "a", &body)).await?;
+        let answer =
+            self.client.insist_on(&form(self.client, &Signer::of_key(ADMIN_TOKEN), &self.bucket, "a", &body)).await?;
         assert_eq!(answer.status, 204, "wrong answer: a form got {answer:?}");
         self.note_write(&answer, Some(body));
         Some(())

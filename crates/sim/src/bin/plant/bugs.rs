@@ -456,6 +456,10 @@ pub const BUGS: [Bug; 90] = [
     },
     Bug { name: "revoke-without-waiting", edit: ("crates/access/src/access.rs", "self.keys.settle().await?;", "") },
     Bug {
+        name: "token-outlives-its-key",
+        edit: ("crates/access/src/tokens.rs", "Some(self.into()), ..key }", "Some(self.into()), holder: None, ..key }"),
+    },
+    Bug {
         name: "delete-a-bucket-without-waiting",
         edit: ("crates/s3/src/catalog/mod.rs", "self.settle().await?;", ""),
     },
