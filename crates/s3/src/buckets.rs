@@ -5,8 +5,7 @@ use crate::{
     call::{Call, Reply, span},
     catalog::{BucketRecord, MAX_BUCKETS},
     cors::Rule,
-    error::failed,
-    error::{self, denied},
+    error::{denied, failed},
     list::{self, owner},
     once::is_passing,
     store::counted_answer,
@@ -24,15 +23,12 @@ pub fn is_bucket_name(name: &str) -> bool {
 
 impl Call<'_> {
     /// As in Amazon's `us-east-1`, creating a bucket that exists succeeds. Some clients do so before each upload.
+    /// SDKs name the region that they are set to, and any will do, as it does in a signature.
     pub async fn create_bucket(&self, input: CreateBucketInput) -> Reply<CreateBucketOutput> {
-        let CreateBucketConfiguration { bucket: kind, location, location_constraint } =
+        let CreateBucketConfiguration { bucket: kind, location, location_constraint: _ } =
             input.create_bucket_configuration.unwrap_or_default();
         if kind.is_some() || location.is_some() {
             return Err(s3_error!(NotImplemented, "directory buckets are not supported"));
-        }
-        if location_constraint.is_some_and(|region| !["", REGION].contains(&region.as_str())) {
-            let message = format!("the only region is {REGION}");
-            return Err(error::custom(http::StatusCode::BAD_REQUEST, "InvalidLocationConstraint", message));
         }
         let name = &input.bucket;
         // The library has checked the other rules.

@@ -330,3 +330,12 @@ async fn the_versions_of_a_bucket_s_own_key_fill_no_page_and_keep_no_bucket() {
     }
     assert_eq!(server.request("DELETE", "/docs").send().await.outcome(), "204");
 }
+
+#[tokio::test]
+async fn a_bucket_may_be_made_in_any_region() {
+    let server = Server::open().await;
+    let body =
+        "<CreateBucketConfiguration><LocationConstraint>eu-west-1</LocationConstraint></CreateBucketConfiguration>";
+    assert_eq!(server.request("PUT", "/irish").body(body).send().await.outcome(), "200");
+    server.put("/irish/a", "kept").await;
+}
