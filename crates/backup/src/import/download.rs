@@ -5,12 +5,12 @@
 use super::{
     LeftOut,
     listing::Listed,
-    source::{Refusal, Source, next_chunk},
+    source::{Refusal, Source, header, next_chunk},
 };
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http::{HeaderMap, Method, header};
+use http::{HeaderMap, Method, header::IF_UNMODIFIED_SINCE};
 use hyper::body::Incoming;
 use md5::{Digest, Md5};
 use oncekv_api::MAX_PARTS;
@@ -90,10 +90,6 @@ pub struct Download {
     hasher: Option<Hasher>,
 }
 
-fn text<'a>(headers: &'a HeaderMap, name: &str) -> &'a str {
-    headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
-}
-
 fn query<'a>(listed: &'a Listed, more: Option<(&'a str, &'a str)>) -> Vec<(&'a str, &'a str)> {
     more.into_iter().chain(listed.id.as_deref().map(|id| ("versionId", id))).collect()
 }
@@ -105,8 +101,8 @@ async fn part_sizes(source: &Source, name: &str, listed: &Listed) -> Result<Vec<
     let size = async |method: Method, number: usize| {
         let number = number.to_string();
         match source.send(method, name, &query(listed, Some(("partNumber", &number))), HeaderMap::new()).await {
-            Ok(head) if text(head.headers(), "x-amz-mp-parts-count").parse() == Ok(count) => {
-                Ok(text(head.headers(), "content-length").parse::<u64>().ok())
+            Ok(head) if header(head.headers(), "x-amz-mp-parts-count").parse() == Ok(count) => {
+                Ok(header(head.headers(), "content-length").parse::<u64>().ok())
             }
             Err(error) if Refusal::status_of(&error).is_none() => Err(error),
             _ => Ok(None),
@@ -125,7 +121,7 @@ impl Download {
     pub async fn begin(source: &Source, name: &str, listed: Listed, trusts_etags: bool) -> Result<Self> {
         let (part_sizes, own) = (part_sizes(source, name, &listed).await?, query(&listed, None));
         let date = httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + Duration::from_millis(listed.unix_ms));
-        let if_date_holds = HeaderMap::from_iter([(header::IF_UNMODIFIED_SINCE, date.try_into()?)]);
+        let if_date_holds = HeaderMap::from_iter([(IF_UNMODIFIED_SINCE, date.try_into()?)]);
         let (response, shares_date) = match source.send(Method::GET, name, &own, if_date_holds).await {
             Err(error) if Refusal::status_of(&error) == Some(412) => {
                 (source.send(Method::GET, name, &own, HeaderMap::new()).await?, true)
@@ -133,13 +129,13 @@ impl Download {
             response => (response?, false),
         };
         let (http::response::Parts { headers, .. }, body) = response.into_parts();
-        let size_bytes = text(&headers, "content-length").parse().unwrap_or(listed.size_bytes);
+        let size_bytes = header(&headers, "content-length").parse().unwrap_or(listed.size_bytes);
         ensure!(
-            (text(&headers, "etag").trim_matches('"'), size_bytes) == (&*listed.etag, listed.size_bytes),
+            (header(&headers, "etag").trim_matches('"'), size_bytes) == (&*listed.etag, listed.size_bytes),
             LeftOut::new("it has changed since it was listed")
         );
         let mut tags = Vec::new();
-        if !["", "0"].contains(&text(&headers, "x-amz-tagging-count")) {
+        if !["", "0"].contains(&header(&headers, "x-amz-tagging-count")) {
             let tagging: Tagging = source.get_xml(name, &query(&listed, Some(("tagging", ""))), "Tagging").await?;
             tags.extend(tagging.tag_set.tags.into_iter().map(|tag| (tag.key, tag.value)));
         }
@@ -149,7 +145,7 @@ impl Download {
         // With a key service, Amazon's ETags only look like MD5s.
         let is_checked = trusts_etags
             && hex::decode(digest).is_ok_and(|digest| digest.len() == Md5::output_size())
-            && !text(&headers, "x-amz-server-side-encryption").starts_with("aws:kms");
+            && !header(&headers, "x-amz-server-side-encryption").starts_with("aws:kms");
         let hasher = is_checked.then(|| Hasher::new(&part_sizes));
         Ok(Self { attributes, part_sizes, shares_date, is_checked, checksum: 0, listed, body, read_bytes: 0, hasher })
     }

@@ -4,9 +4,10 @@
 
 use super::{
     LeftOut, persist,
-    source::{Refusal, Source},
+    source::{Refusal, Source, header},
 };
 use anyhow::{Context, Result, ensure};
+use http::{HeaderMap, Method};
 use itertools::Itertools;
 use oncekv_types::{LATEST_UNIX_MS, MAX_VERSIONS, Versioning};
 use serde::Deserialize;
@@ -177,6 +178,14 @@ impl Listing {
     }
 }
 
+/// Empty if there is no such object, as for a marker.
+async fn current_etag(source: &Source, name: &str) -> Result<String> {
+    match source.send(Method::HEAD, name, &[], HeaderMap::new()).await {
+        Err(error) if Refusal::status_of(&error) == Some(404) => Ok(String::new()),
+        head => Ok(header(head?.headers(), "etag").trim_matches('"').into()),
+    }
+}
+
 /// The oldest first.
 ///
 /// Some stores list a page's markers apart from its versions, and date both in whole seconds. Where the dates leave a doubt, this
@@ -199,10 +208,10 @@ pub async fn in_order(source: &Source, name: &str, mut all: Vec<Listed>) -> Resu
             |newer: &Listed, older: &Listed| newer.is_marker == older.is_marker || newer.unix_ms >= older.unix_ms;
         ensure!(all.is_sorted_by(fits_dates), LeftOut::new(UNCLEAR));
     }
-    ensure!(
-        all.iter().positions(|it| it.is_latest).eq([0]) && all.iter().map(|it| &it.id).all_unique(),
-        LeftOut::new(UNCLEAR)
-    );
+    // SeaweedFS also calls a null version the latest.
+    let is_latest = all[0].is_latest
+        && (!all[1..].iter().any(|it| it.is_latest) || persist(|| current_etag(source, name)).await? == all[0].etag);
+    ensure!(is_latest && all.iter().map(|it| &it.id).all_unique(), LeftOut::new(UNCLEAR));
     all.reverse();
     Ok(all)
 }

@@ -89,6 +89,11 @@ pub async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, Broken> {
     Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }
 
+/// Empty if there is none.
+pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> &'a str {
+    headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
 async fn text(body: Incoming) -> Result<String> {
     let bytes = unless_silent(Limited::new(body, MAX_XML_BYTES).collect()).await?.to_bytes();
     Ok(String::from_utf8(bytes.into())?)

@@ -93,7 +93,7 @@ impl Transfer<'_> {
     /// If it fails, some of the key's rows may have been staged, and `done` says so.
     pub async fn stage(&self, feed: &Feed<Http>, object: Object, done: &mut Done) -> Result<()> {
         let Object { name, key, theirs, own } = object;
-        let plan = plan(&name, listing::in_order(&self.source, &name, theirs).await?, own);
+        let plan = plan(&name, listing::in_order(&self.source, &name, theirs).await.map_err(as_left_out)?, own);
         let lost = || format!("it would lose {} that an earlier import gave it", counted(plan.lost as u64, "version"));
         ensure!(plan.lost == 0 || self.options.overwrite, LeftOut(lost() + "; see --overwrite"));
         done.report.removed += plan.lost as u64;
