@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 90] = [
+pub const BUGS: [Bug; 91] = [
     Bug {
         name: "batch-leaves-out-the-rest-of-a-blob",
         edit: ("crates/storage/src/log/layout.rs", "runs.extend(rest);", "drop(rest);"),
