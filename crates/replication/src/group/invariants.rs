@@ -17,6 +17,7 @@ impl Group {
             assert!(self.whole, "it leads or stands although it is not whole: {self:?}");
         }
         if self.has_unsynced_commits() {
+            assert!(self.raft.commit() == self.unsynced_commit, "it has committed what its disk lacks: {self:?}");
             assert!(self.applied().term == self.term(), "it has committed an inherited entry unsynced: {self:?}");
         }
     }

@@ -29,6 +29,8 @@ pub struct Group {
     has_fetched: bool,
     /// The last applied entry of the latest snapshot that it has begun to copy.
     snapshot: Position,
+    /// The last entry that it has committed on the others' word alone.
+    unsynced_commit: Position,
 }
 
 /// What a replica starts from.
@@ -91,6 +93,7 @@ impl Group {
             repairing: true,
             has_fetched: false,
             snapshot: Position::default(),
+            unsynced_commit: Position::default(),
         }
     }
 

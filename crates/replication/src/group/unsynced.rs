@@ -34,7 +34,10 @@ impl Group {
                 && is_write(position, command)
         };
         if let Some((last, _)) = self.uncommitted().take_while(may_commit).last() {
+            let is_holder = |node| self.holders(last.index).any(|it| it == node && it != self.node());
+            assert!(self.range().has_quorum(is_holder), "it commits what no majority has synced: {self:?}");
             self.raft.commit_to(last);
+            self.unsynced_commit = last;
         }
     }
 
