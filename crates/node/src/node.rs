@@ -184,11 +184,22 @@ impl Node {
         self.core.cx().env(|env| env.store.view().keys(&oncekv_types::Span::retained()).count())
     }
 
-    /// Whether a key of its replica of the range has a blob on a drive that is away or lost. It reads every record.
-    pub fn has_unreachable_blob_in(&self, range: oncekv_types::RangeId) -> bool {
+    /// Whether it has the key's item without the value, or a put of it so in a log.
+    pub fn lacks_value(&self, key: &oncekv_types::Key) -> bool {
         self.core.cx().with(|replicas, env| {
-            let mut items = replicas.get(range).into_iter().flat_map(|own| env.store.view().items(&own.range().span));
-            items.any(|row| row.is_ok_and(|(_, record)| env.store.has_unreachable_blob(&record)))
+            replicas.absent.has_put_of(key)
+                || env.store.view().item(key).is_ok_and(|it| it.is_some_and(|it| it.needs_repair()))
+        })
+    }
+
+    /// The drives that the keys of its replica of the range have blobs on. It reads every record.
+    pub fn drives_of(
+        &self,
+        range: oncekv_types::RangeId,
+    ) -> std::collections::BTreeSet<oncekv_storage::disk::DriveNumber> {
+        self.core.cx().with(|replicas, env| {
+            let items = replicas.get(range).into_iter().flat_map(|own| env.store.view().items(&own.range().span));
+            items.flatten().flat_map(|(key, record)| record.locate_all(&key)).filter_map(|blob| blob.drive()).collect()
         })
     }
 

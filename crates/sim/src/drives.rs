@@ -7,7 +7,7 @@ use crate::{
     ms, secs,
 };
 use oncekv_node::{Effect, Event};
-use oncekv_storage::disk::{Absence, DiskError, Done, DriveJob, JobId, MountId, Purpose};
+use oncekv_storage::disk::{Absence, DiskError, Done, DriveJob, DriveNumber, JobId, MountId, Purpose};
 use oncekv_types::{DriveMetrics, DriveProblem, DriveState, RangeId};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Message};
 use std::{ops::Range, time::Duration};
@@ -133,8 +133,9 @@ impl Cluster {
                 // After the node's tick.
                 self.after(ms(20), move |cluster| cluster.tend_drive(node, bay));
             }
-            let machine = &self.machines[node];
+            let (machine, number) = (&self.machines[node], self.mounted_number(node, bay));
             let it = &mut machine.bays()[bay];
+            it.last_number = number.or(it.last_number);
             it.absent_ticks = if it.mount.is_err() && it.is_watched { it.absent_ticks + 1 } else { 0 };
             if it.absent_ticks > 0 {
                 it.absent_since.get_or_insert(self.now);
@@ -346,12 +347,27 @@ impl Cluster {
         }
     }
 
-    /// One that has been away with values for long enough to be noticed. One that is lost counts only if it has any of this range's.
+    fn mounted_number(&self, node: usize, bay: usize) -> Option<DriveNumber> {
+        let machine = &self.machines[node];
+        let is_mounted = machine.bays()[bay].mount.is_ok();
+        is_mounted.then(|| machine.media().drives[bay].label.owner)?.map(|owner| owner.number)
+    }
+
+    /// One that has been away with values for long enough to be noticed. One that is lost counts only if the range's
+    /// records point to it, whatever the node makes of those.
     fn missed_drive(&self, node: usize, range: RangeId) -> Option<usize> {
-        let has_any = || self.machines[node].process.as_ref().is_none_or(|it| it.node.has_unreachable_blob_in(range));
-        let bears = |drive: &DriveMetrics| drive.live_bytes > 0 && (drive.state != DriveState::Lost || has_any());
-        let mut absent = self.bays().filter(|&bay| self.machines[node].bays()[bay].absent_ticks >= TICKS_TO_NOTICE);
-        absent.find(|&bay| self.drives(node).iter().any(|drive| drive.path == path_of(bay) && bears(drive)))
+        let machine = &self.machines[node];
+        let (absent, present): (Vec<_>, Vec<_>) =
+            self.bays().partition(|&bay| machine.bays()[bay].absent_ticks >= TICKS_TO_NOTICE);
+        let is_awaited = |drive: &DriveMetrics| drive.live_bytes > 0 && drive.state != DriveState::Lost;
+        let is_present = |number| {
+            let last_number = |bay: usize| machine.bays()[bay].last_number;
+            present.iter().any(|&bay| [last_number(bay), self.mounted_number(node, bay)].contains(&Some(number)))
+        };
+        let needs_another = || machine.process.iter().flat_map(|it| it.node.drives_of(range)).any(|it| !is_present(it));
+        let awaited =
+            absent.iter().find(|&&bay| self.drives(node).iter().any(|it| it.path == path_of(bay) && is_awaited(it)));
+        awaited.or_else(|| absent.first().filter(|_| needs_another())).copied()
     }
 
     /// Call it as the node is given a message. The reply to a heartbeat is made then, though it may wait for a sync.

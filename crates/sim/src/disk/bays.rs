@@ -1,6 +1,6 @@
 //! The paths at which a machine has its drives: what is wrong at each, and what the host has noticed of that.
 
-use oncekv_storage::disk::{Absence, DriveJob, MountId};
+use oncekv_storage::disk::{Absence, DriveJob, DriveNumber, MountId};
 use std::time::Duration;
 
 /// None of these loses what was synced.
@@ -30,6 +30,8 @@ pub struct Bay {
     /// Since the node last said that its drive here was up, and in how many ticks the host has had no mount.
     pub(crate) absent_since: Option<Duration>,
     pub(crate) absent_ticks: u32,
+    /// That of the drive that was last mounted here.
+    pub(crate) last_number: Option<DriveNumber>,
     /// Jobs that are stuck in the drive, each with the id of the label that it had.
     pub(crate) stuck: Vec<(u64, DriveJob)>,
 }
@@ -47,6 +49,7 @@ impl Bay {
             probe_at: Duration::ZERO,
             absent_since: None,
             absent_ticks: 0,
+            last_number: None,
             stuck: Vec::new(),
         }
     }

@@ -103,6 +103,10 @@ impl Located {
         self.slot.needs_repair()
     }
 
+    pub fn drive(&self) -> Option<crate::disk::DriveNumber> {
+        self.place().extents().first()?.segment.drive()
+    }
+
     pub fn is_on_drive(&self) -> bool {
         self.place().extents().iter().any(|extent| extent.segment.is_cold())
     }

@@ -51,14 +51,13 @@ impl Store {
     /// How many reads for clients are ahead of one of these blobs, on the busiest of their drives. `None` if it needs no drive.
     pub fn reads_ahead_of<'a>(&self, blobs: impl IntoIterator<Item = &'a Located>) -> Option<u32> {
         let on_disk = blobs.into_iter().filter(|blob| self.reads.recent(blob.version).is_none());
-        let drives = on_disk.filter_map(|blob| blob.place().extents().first()?.segment.drive());
+        let drives = on_disk.filter_map(Located::drive);
         drives.map(|drive| self.reads.splits.waiting_for(drive)).max()
     }
 
     /// Whether the blob is among the [`Store::away_bytes`].
     pub fn is_on_away_drive(&self, blob: &Located) -> bool {
-        let drive = blob.place().extents().first().and_then(|extent| extent.segment.drive());
-        drive.and_then(|number| self.cold.drives.get(number)).is_some_and(Account::is_away)
+        blob.drive().and_then(|number| self.cold.drives.get(number)).is_some_and(Account::is_away)
     }
 
     /// Whether all its blobs can be read here, for all that is known. Only then may anything be built on them.
