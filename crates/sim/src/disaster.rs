@@ -76,7 +76,7 @@ impl Cluster {
         for _ in 1..self.dice.within(2..self.machines.len()) {
             dead.extend(self.dice.pick_any(self.nodes().filter(|node| !dead.contains(node))));
         }
-        let without_values = self.spans_that_outlast_their_values(&dead);
+        let (without_values, lost_at) = (self.keys_that_outlast_their_values(&dead), self.now);
         self.coverage.add("run: stand-ins outlast all values", without_values.len() as u64);
         let lose = self.dice.pick(&[Self::destroy, Self::give_up]);
         dead.iter().for_each(|&node| lose(self, node));
@@ -112,7 +112,7 @@ impl Cluster {
             }
         }
         self.recover_until(&mut recovery, |cluster| {
-            without_values.iter().try_for_each(|span| cluster.delete_unreadable(span))?;
+            without_values.iter().try_for_each(|key| cluster.delete_if_unreadable(key, lost_at))?;
             cluster.healthy_status().map(drop)
         });
         let Recovery { losses, named, rebooted, .. } = recovery;
@@ -142,23 +142,32 @@ impl Cluster {
         self.end_faults();
     }
 
-    /// Of the ranges that go on without any of their full voters. `recover` leaves those alone.
-    fn spans_that_outlast_their_values(&self, dead: &[usize]) -> Vec<Span> {
+    /// Those whose values a survivor lacks, in the ranges that go on without any of their full voters. `recover` leaves
+    /// such ranges alone.
+    fn keys_that_outlast_their_values(&self, dead: &[usize]) -> Vec<String> {
         let is_dead = |node| dead.contains(&self.number(node));
         let tables = Vec::from_iter(self.machines.iter().flat_map(|it| &it.process).map(|it| it.node.routes()));
         let ranges = tables.iter().flat_map(|table| table.iter()).map(|route| &route.range);
-        let goes_on = ranges.filter(|range| range.full_voters().all(is_dead) && !range.has_quorum(is_dead));
-        goes_on.map(|range| range.span.clone()).collect()
+        let go_on =
+            Vec::from_iter(ranges.filter(|range| range.full_voters().all(is_dead) && !range.has_quorum(is_dead)));
+        let is_lost = |name: &String| {
+            let key = Key::new(Space::User, name);
+            let members = go_on.iter().filter(|range| range.span.contains(&key)).flat_map(|range| range.nodes());
+            let mut survivors =
+                members.filter(|&it| !is_dead(it)).flat_map(|it| &self.machines[self.number(it)].process);
+            survivors.any(|it| it.node.lacks_value(&key))
+        };
+        self.written_keys().into_iter().filter(is_lost).collect()
     }
 
-    /// Only users can replace the values that such a range has lost.
-    fn delete_unreadable(&mut self, span: &Span) -> Result<(), String> {
-        for key in self.written_keys().into_iter().filter(|key| span.contains(&Key::new(Space::User, key))) {
-            let node = self.any_node();
-            if self.get(node, &key) == Err(Error::Unreadable) {
-                self.coverage.hit("operator: an unreadable key deleted");
-                self.delete(node, &key).map_err(|error| format!("a delete of {key} got {error:?}"))?;
-            }
+    /// Only users can replace a value that such a range has lost.
+    fn delete_if_unreadable(&mut self, key: &str, lost_at: Duration) -> Result<(), String> {
+        let node = self.any_node();
+        if self.get(node, key) == Err(Error::Unreadable) {
+            let is_new = self.record.has_stored_since(key, lost_at);
+            assert!(!is_new, "unannounced loss: {key} was stored after the nodes were lost, and is unreadable");
+            self.coverage.hit("operator: an unreadable key deleted");
+            self.delete(node, key).map_err(|error| format!("a delete of {key} got {error:?}"))?;
         }
         Ok(())
     }

@@ -49,6 +49,19 @@ impl Record {
         changed
     }
 
+    /// Whether a write of the key was acknowledged whose first attempt came at that time or later.
+    pub fn has_stored_since(&self, key: &str, since: Duration) -> bool {
+        let writes = self.operations.iter().filter_map(|operation| match &operation.action {
+            Action::Write(write) if write.key == key => Some((operation.sent_us >= since.as_micros() as u64, write)),
+            _ => None,
+        });
+        let is_retry = |write: &Write| {
+            let mut earlier = writes.clone().filter(|&(is_later, _)| !is_later);
+            write.idempotency_key.is_some() && earlier.any(|(_, it)| it.idempotency_key == write.idempotency_key)
+        };
+        writes.clone().any(|(is_later, it)| is_later && matches!(it.outcome, Outcome::Stored { .. }) && !is_retry(it))
+    }
+
     /// Whether a write can have left the key so, that no other had certainly replaced by `since_us`.
     fn may_have_held(&self, key: &str, found: Option<&Seen>, since_us: u64, before: usize, is_named: bool) -> bool {
         let writes = self.operations[..before].iter().filter_map(|operation| match &operation.action {

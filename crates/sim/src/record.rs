@@ -4,8 +4,8 @@ use crate::{calls::Call, causes::Causes, front::is_front_key, stamps::Sightings}
 use oncekv_history::{self as history, Action, Body, Entry, Link, Operation, Seen};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Change, Condition, DeleteSpan, Edit, Error, Item, Key, Misfit, Outcome, Page, Patch, Scan, ScanEntry, Space, Span,
-    Unique, Value, Versions, Write,
+    Attributes, Change, Condition, DeleteSpan, Edit, Error, Item, Key, Misfit, Outcome, Page, Patch, Scan, ScanEntry,
+    Space, Span, Unique, Value, Versions, Write,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,37 +31,44 @@ pub(crate) struct Record {
     span_deletions: Vec<(Span, Operation)>,
 }
 
-/// A put's attribute has its value's checksum, and edits keep the attribute. So no put's value may come with another.
+/// A value that has been put must come with no other attribute `sum` than its put's.
+///
+/// As a rule, that has the value's checksum. Edits keep their base's, and so do some saves.
 #[derive(Default)]
 struct Sums {
-    put: BTreeSet<u64>,
-    with_another: BTreeSet<u64>,
+    /// Both are by the value's checksum.
+    put: BTreeMap<u64, u64>,
+    seen: BTreeMap<u64, BTreeSet<u64>>,
+}
+
+fn sum_in(attributes: &Attributes) -> Option<u64> {
+    attributes.get("sum")?.parse().ok()
 }
 
 impl Sums {
-    /// A save that may go as a patch may keep its base's attribute, as an edit does.
     fn on_write(&mut self, change: &Change) {
         let (checksum, attributes) = match change {
             Change::Put { value, attributes, .. } => (value.fingerprint().checksum, attributes),
             Change::Patch(Patch { put: Some(put), .. }) => (put.fingerprint.checksum, &put.attributes),
             _ => return,
         };
-        if attributes.get("sum").is_none_or(|sum| sum.parse() == Ok(checksum)) {
-            self.on_put(checksum);
-        }
+        self.on_put(checksum, sum_in(attributes).unwrap_or(checksum));
     }
 
-    fn on_put(&mut self, checksum: u64) {
-        assert!(!self.with_another.contains(&checksum), "wrong answer: the value {checksum} had other attributes");
-        self.put.insert(checksum);
+    fn on_put(&mut self, checksum: u64, sum: u64) {
+        let is_alike = self.seen.get(&checksum).into_iter().flatten().all(|&seen| seen == sum);
+        assert!(is_alike, "wrong answer: the value {checksum} had other attributes");
+        self.put.insert(checksum, sum);
     }
 
     fn on_seen(&mut self, item: &Item, checksum: Option<u64>) {
-        let sum = item.attributes.get("sum").and_then(|sum| sum.parse().ok());
-        assert!(sum.is_some(), "wrong answer: {item:?} has lost its attributes");
-        if let Some(checksum) = checksum.filter(|_| checksum != sum) {
-            assert!(!self.put.contains(&checksum), "wrong answer: {item:?} has other attributes");
-            self.with_another.insert(checksum);
+        let sum = sum_in(&item.attributes).unwrap_or_else(|| panic!("wrong answer: {item:?} has lost its attributes"));
+        if let Some(checksum) = checksum {
+            assert!(
+                self.put.get(&checksum).is_none_or(|&put| put == sum),
+                "wrong answer: {item:?} has other attributes"
+            );
+            self.seen.entry(checksum).or_default().insert(sum);
         }
     }
 }
@@ -267,7 +274,7 @@ impl Record {
     }
 
     pub fn note_written(&mut self, key: &Key, put: Option<&Value>) {
-        put.into_iter().for_each(|value| self.sums.on_put(value.fingerprint().checksum));
+        put.map(|value| value.fingerprint().checksum).into_iter().for_each(|sum| self.sums.on_put(sum, sum));
         if self.written.insert(key.clone()) {
             let covering = self.span_deletions.iter().filter(|(span, _)| span.contains(key));
             self.operations.extend(covering.map(|(_, deletion)| for_key(deletion, key)));
