@@ -3,7 +3,7 @@
 use super::{
     client::{Answer, Exchange, Pause, Port},
     runtime::Runtime,
-    shared::Sharing,
+    shared::{Begun, Sharing},
 };
 use crate::{Cluster, cluster::Life, process::Process};
 use bytes::Bytes;
@@ -98,6 +98,7 @@ struct Handlers {
     gate: Arc<Gate>,
     http: Arc<Api>,
     s3: Arc<S3>,
+    begun: Arc<Begun>,
 }
 
 impl Handlers {
@@ -111,12 +112,18 @@ impl Handlers {
         let s3 = S3::start(service.clone(), gate.clone(), access.clone(), Default::default(), None);
         let sweeper = s3.clone();
         let sweep_parts = Box::new(move |prefix| sweeper.clone().sweep_parts(prefix).boxed());
-        Self { http: Api::new(service, gate.clone(), access, s3.buckets(), sweep_parts), gate, s3 }
+        Self {
+            http: Api::new(service, gate.clone(), access, s3.buckets(), sweep_parts),
+            gate,
+            s3,
+            begun: Arc::default(),
+        }
     }
 
     async fn serve(self, port: Port, opened_after: Moment, socket: DuplexStream) {
+        let answer = |request| self.http.clone().answer(self.begun.note(request));
         match port {
-            Port::Http => self.gate.serve(socket, opened_after, |request| self.http.clone().answer(request)).await,
+            Port::Http => self.gate.serve(socket, opened_after, answer).await,
             Port::S3 => self.gate.serve(socket, opened_after, |request| self.s3.clone().handle(request)).await,
         }
     }

@@ -8,18 +8,38 @@ use futures_util::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
+use http::{HeaderValue, Request};
 use oncekv_calls::{Connection, Failure, Outgoing, RequestHead};
 use oncekv_types::Moment;
-use std::sync::Arc;
+use std::{
+    collections::HashSet,
+    sync::{Arc, Mutex},
+};
 use tokio::task::AbortHandle;
 
 /// One call in so many finds its connection broken, under the calls that it has.
 const BREAKS_EVERY: u64 = 12;
+/// The header that has a call's id.
+const EXCHANGE: &str = "exchange";
 
 type Opened = Option<(Arc<Connection<Upload>>, AbortHandle)>;
 
 #[derive(Default)]
 pub(super) struct Sharing(Option<(Moment, Shared<BoxFuture<'static, Opened>>)>);
+
+/// The calls that a node has begun. A client sends one again only if it has been told that the node never will.
+#[derive(Default)]
+pub(super) struct Begun(Mutex<HashSet<HeaderValue>>);
+
+impl Begun {
+    pub fn note<B>(&self, mut request: Request<B>) -> Request<B> {
+        if let Some(id) = request.headers_mut().remove(EXCHANGE) {
+            let is_new = self.0.lock().expect("one thread has it").insert(id.clone());
+            assert!(is_new, "contract: the node has begun exchange {id:?}, which counted as not taken");
+        }
+        request
+    }
+}
 
 /// It takes nothing from the dice, so all else in a run stays as it was.
 fn draw(id: u64, sides: u64) -> u64 {
@@ -41,12 +61,15 @@ impl Sharing {
     /// As [`converse`], on a connection of either kind.
     pub fn converse(
         &mut self,
-        (id, opened_after, exchange): (u64, Moment, Exchange),
+        (id, opened_after, mut exchange): (u64, Moment, Exchange),
         may_break: bool,
         serve: impl Serve,
     ) -> BoxFuture<'static, Option<Answer>> {
         let body_bytes = exchange.request.body().len();
         let is_drawn = matches!(exchange.port, Port::Http) && draw(id, 2) == 0;
+        if is_drawn {
+            exchange.request.headers_mut().insert(EXCHANGE, id.into());
+        }
         let Some(head) = RequestHead::encode(&exchange.request, body_bytes as u64).filter(|_| is_drawn) else {
             return converse(serve, opened_after, exchange).boxed();
         };
@@ -69,7 +92,6 @@ impl Sharing {
             let Some((connection, _)) = opening.await else { return converse(serve, opened_after, exchange).await };
             match async { connection.call(call)?.answer().await }.await {
                 Ok(response) => Some(receive(response, exchange.pause).await),
-                // If the node has taken it after all, it now takes effect twice.
                 Err(Failure::NotTaken(_)) => converse(serve, opened_after, exchange).await,
                 Err(Failure::Broken(_)) => None,
             }

@@ -6,7 +6,15 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 91] = [
+pub const BUGS: [Bug; 92] = [
+    Bug {
+        name: "broken-call-counts-as-unsent",
+        edit: (
+            "crates/calls/src/client/table.rs",
+            "(Stage::Sent(_), None) => Some(Failure::Broken(",
+            "(Stage::Sent(_), None) => Some(Failure::NotTaken(",
+        ),
+    },
     Bug {
         name: "batch-leaves-out-the-rest-of-a-blob",
         edit: ("crates/storage/src/log/layout.rs", "runs.extend(rest);", "drop(rest);"),
