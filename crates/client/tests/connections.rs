@@ -33,6 +33,8 @@ struct Node {
     gate: Arc<Gate>,
     most_connections: AtomicUsize,
     shared_puts: AtomicUsize,
+    upgrades: AtomicUsize,
+    probes: AtomicUsize,
 }
 
 impl Node {
@@ -40,9 +42,9 @@ impl Node {
     async fn start(kind: Kind) -> Arc<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
-        let (address, (most_connections, shared_puts)) =
+        let (address, (most_connections, shared_puts, upgrades, probes)) =
             (listener.local_addr().unwrap().to_string(), Default::default());
-        let node = Arc::new(Self { address, gate: gate.clone(), most_connections, shared_puts });
+        let node = Arc::new(Self { address, gate: gate.clone(), most_connections, shared_puts, upgrades, probes });
         let answering = node.clone();
         gate.listen(listener, None, move |request| answering.clone().answer(kind, request));
         node
@@ -50,10 +52,12 @@ impl Node {
 
     async fn answer(self: Arc<Self>, kind: Kind, request: Request<Upload>) -> Response<Full<Bytes>> {
         if let Some(switch) = switch_to_sharing(&request).filter(|_| kind == Kind::Current) {
+            self.upgrades.fetch_add(1, Relaxed);
             return switch.map(|()| Full::default());
         }
         self.most_connections.fetch_max(self.gate.open_connections(), Relaxed);
         let (offer, mut response) = (offer_sharing(&request), Response::new(r#"{"routes":[]}"#.into()));
+        self.probes.fetch_add((request.uri() == "/healthz").into(), Relaxed);
         if request.uri() == "/v1/kv/stuck" {
             return std::future::pending().await;
         }
@@ -82,9 +86,14 @@ async fn put_at_once(client: &Client, count: usize) {
 async fn a_crowd_of_requests_takes_a_few_connections_from_its_very_start() {
     let node = Node::start(Kind::Current).await;
     put_at_once(&builder(&node.address).build().unwrap(), 2000).await;
-    // Four for the first requests, four shared ones, and a probe's. The plain ones are used while the others open.
-    let [connections, shared_puts] = [&node.most_connections, &node.shared_puts].map(|count| count.load(Relaxed));
-    assert!(connections <= 9 && shared_puts >= 1990, "{connections} connections, {shared_puts} shared puts");
+    let [connections, upgrades, probes, shared_puts] =
+        [&node.most_connections, &node.upgrades, &node.probes, &node.shared_puts].map(|count| count.load(Relaxed));
+    assert!(upgrades <= 4 && shared_puts >= 1990, "{upgrades} shared connections, {shared_puts} shared puts");
+    // Four are for the first requests, and are used while the shared ones open. A probe may need its own.
+    assert!(
+        connections <= 4 + upgrades + probes.min(1),
+        "{connections} connections, {upgrades} shared, {probes} probes"
+    );
 }
 
 #[tokio::test]

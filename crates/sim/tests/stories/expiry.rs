@@ -402,7 +402,6 @@ fn a_node_that_was_cut_off_while_all_clocks_were_slow_brings_back_no_later_time(
 #[test]
 fn a_node_that_starts_first_with_a_slow_clock_delays_no_expiry() {
     tell(Shape::default(), |cluster| {
-        let mut rounds_led = 0;
         for slow in 0..3 {
             cluster.nodes().for_each(|node| cluster.kill(node));
             set_clocks(cluster, 0);
@@ -412,20 +411,20 @@ fn a_node_that_starts_first_with_a_slow_clock_delays_no_expiry() {
                 cluster.sleep(secs(3));
             }
             cluster.wait_until_healthy();
-            let range = crate::route(cluster, &Key::user("front-a").unwrap()).range.id;
-            cluster.script.orders = Some(vec![oncekv_service::Order::Lead { range, to: cluster.id(slow) }]);
-            cluster.sleep(secs(2));
-            // A standing order would fight with placement's own, and the range would change its leader at every tick.
             cluster.script.orders = Some(Vec::new());
-            cluster.sleep(secs(5));
-            rounds_led += usize::from(crate::members(cluster, "front-a")[0] == slow);
+            // Placement would give away the second range that its own node leads, whatever the script says.
+            if crate::members_of(cluster, &Span::all().start)[0] == slow {
+                cluster.pause(slow, secs(2), false);
+                cluster.sleep(secs(3));
+            }
+            crate::elect(cluster, "clock", slow);
+            cluster.sleep(secs(2));
+            assert_eq!(members(cluster, "front-a")[0], slow);
             put_expiring(cluster, "front-a", expiry_in(1));
             cluster.sleep(secs(15));
-            assert_eq!(left(cluster), [""; 0]);
+            assert_eq!((left(cluster), members(cluster, "front-a")[0]), (Vec::new(), slow));
             cluster.script.orders = None;
         }
-        // A scripted order doesn't reach the node that runs placement.
-        assert!(rounds_led > 0, "the slow node never led");
     });
 }
 

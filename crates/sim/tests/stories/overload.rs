@@ -304,6 +304,16 @@ fn a_node_whose_disk_has_stalled_leads_again_though_a_fixed_crowd_saturates_the_
     });
 }
 
+fn assert_no_wait_after_an_outage(cluster: &mut Cluster, crowd: &mut Crowd, away: Duration, back: Duration) {
+    cluster.isolate(2, Cut::Drop);
+    run(cluster, away, &mut [crowd]);
+    let began = cluster.now;
+    cluster.heal_network();
+    run(cluster, back, &mut [crowd]);
+    let late = crowd.sent_since(began).filter(|attempt| attempt.took > ms(80)).count();
+    assert!(late <= crowd.sent_since(began).count() / 100, "{late} were late");
+}
+
 #[test]
 fn writes_do_not_wait_for_a_node_that_works_off_an_outage() {
     let mut shape = Shape::default();
@@ -312,13 +322,18 @@ fn writes_do_not_wait_for_a_node_that_works_off_an_outage() {
         cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(DISK_BYTES_PER_S)));
         let crowd = &mut Crowd { rate: CAPACITY * 6 / 10, node: Some(0), ..Crowd::default() };
         run(cluster, secs(15), &mut [crowd]);
-        cluster.isolate(2, Cut::Drop);
-        run(cluster, secs(6), &mut [crowd]);
-        let began = cluster.now;
-        cluster.heal_network();
-        run(cluster, secs(8), &mut [crowd]);
-        let late = crowd.sent_since(began).filter(|attempt| attempt.took > ms(80)).count();
-        assert!(late <= crowd.sent_since(began).count() / 100, "{late} were late");
+        assert_no_wait_after_an_outage(cluster, crowd, secs(6), secs(8));
+    });
+}
+
+/// That is too slow for the range itself to call it gaining.
+#[test]
+fn writes_do_not_wait_for_a_node_that_gains_only_a_fifth_on_them() {
+    tell(Shape::default(), |cluster| {
+        cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(DISK_BYTES_PER_S)));
+        let crowd = &mut Crowd { rate: CAPACITY * 82 / 100, node: Some(0), ..Crowd::default() };
+        run(cluster, secs(3), &mut [crowd]);
+        assert_no_wait_after_an_outage(cluster, crowd, secs(5), secs(12));
     });
 }
 

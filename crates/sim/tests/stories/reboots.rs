@@ -206,25 +206,40 @@ fn once_the_crashed_node_is_back_a_cleanly_stopped_one_needs_no_trustee_and_a_co
 }
 
 /// C finds A up some ticks before A finds C up. That is long enough for C to be elected, and to commit with A.
+fn lose_the_trustee_after(cluster: &mut Cluster, commit: impl FnOnce(&mut Cluster, usize)) {
+    cluster.wait_until_healthy();
+    let [a, b, c] = members(cluster, "k");
+    park(cluster, [a, b, c]);
+    cluster.sleep(secs(3));
+    cluster.script.censor =
+        Some(Box::new(move |from, _, message| from == c && matches!(message, Message::Pong { .. })));
+    cluster.after(secs(3), |cluster| cluster.script.censor = None);
+    cluster.start(c);
+    commit(cluster, c);
+    cluster.kill(a);
+    cluster.start(b);
+    cluster.sleep(secs(3));
+    serves_all(cluster, b);
+}
+
 #[test]
 fn once_a_trustee_has_committed_with_the_crashed_node_no_range_needs_it_for_a_clean_restart() {
     tell(many_ranges(3), |cluster| {
         fill(cluster, 0, 0..40, 9000);
         // Until the splits have ended. The crashed node would have no replica of a range that came later.
         cluster.sleep(secs(10));
-        cluster.wait_until_healthy();
-        let [a, b, c] = members(cluster, "k");
-        park(cluster, [a, b, c]);
-        cluster.sleep(secs(3));
-        cluster.script.censor =
-            Some(Box::new(move |from, _, message| from == c && matches!(message, Message::Pong { .. })));
-        cluster.after(secs(3), |cluster| cluster.script.censor = None);
-        cluster.start(c);
-        time_to_write(cluster, c, "k");
-        cluster.kill(a);
-        cluster.start(b);
-        cluster.sleep(secs(3));
-        serves_all(cluster, b);
+        lose_the_trustee_after(cluster, |cluster, crashed| _ = time_to_write(cluster, crashed, "k"));
+    });
+}
+
+/// A commit in one range says nothing of one that the crashed node has yet to learn of.
+#[test]
+fn a_range_that_was_split_off_since_the_crash_needs_no_trustee_once_it_has_committed_with_the_crashed_node() {
+    tell(many_ranges(3), |cluster| {
+        fill(cluster, 0, 0..40, 9000);
+        lose_the_trustee_after(cluster, |cluster, crashed| {
+            (0..40).for_each(|number| _ = time_to_write(cluster, crashed, &Load::key(number)));
+        });
     });
 }
 

@@ -183,6 +183,19 @@ fn nodes_that_keep_pausing_for_up_to_a_second_soon_cause_no_more_elections() {
 }
 
 #[test]
+fn the_elections_for_a_node_s_first_two_pauses_make_saves_wait_less_than_the_pauses_would() {
+    tell(many_ranges(), |cluster| {
+        spread(cluster);
+        for turn in 0..10 {
+            let (paused, time) = (turn % 5, cluster.dice.within(ms(600)..secs(1)));
+            cluster.pause(paused, time, false);
+            let slowest = slowest_save(cluster, &Vec::from_iter(cluster.nodes().filter(|&node| node != paused)));
+            assert!(slowest <= ms(300), "{slowest:?} in pause {turn}");
+        }
+    });
+}
+
+#[test]
 fn a_node_that_fails_twice_leads_nothing_until_it_has_been_up_for_five_minutes() {
     tell(many_ranges(), |cluster| {
         spread(cluster);
