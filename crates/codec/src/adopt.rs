@@ -1,7 +1,9 @@
 //! Takes over a stored form that another cluster has made. Each function gives the value's own fingerprint too, or `None`
 //! if the item is past a value's limits, or the blobs don't give its value.
 
-use crate::{Ancestry, Difference, Encoded, compress, differ, passes_check, patch, rebuild, sketch};
+use crate::{
+    Ancestry, Difference, Encoded, ExpandedBase, compress, fold, passes_check, rebuild, rebuild_beside_base, sketch,
+};
 use bytes::Bytes;
 use oncekv_types::{Base, Fingerprint, Form, Item, Value, patch_between};
 
@@ -45,21 +47,22 @@ pub fn adopt_on_base(
     let delta = match (may_be_delta, &item.tail) {
         (false, _) => None,
         (true, None) if blob.size_bytes() <= value.size_bytes() => Some(Encoded { blob, form }),
-        (true, _) => fresh_delta(&value, base, &base_blob),
+        (true, _) => ExpandedBase::of(base, &base_blob).and_then(|base| fresh_delta(&value, &base)),
     };
     Some((value.fingerprint(), delta.unwrap_or_else(|| compress(&value))))
 }
 
 /// A patch of less than `most_bytes` that gives the value from that of an item with no tail, which has these blobs.
 pub fn short_patch(item: &Item, blobs: &[Value], value: &Value, most_bytes: usize) -> Option<Bytes> {
-    let found = patch_between(rebuild(item, blobs)?.bytes(), value.bytes());
-    let gives_value = || patch(item, blobs, &found).is_some_and(|patched| patched == *value);
+    let (old, base) = rebuild_beside_base(item, blobs)?;
+    let found = patch_between(old.bytes(), value.bytes());
+    let gives_value = || fold(item, blobs, Some(base), &found).is_some_and(|(patched, _)| patched == *value);
     (found.len() < most_bytes && passes_check(gives_value())).then(|| found.into())
 }
 
 /// `None` if it doesn't pay. What earlier deltas took doesn't count, since a key's own leader decides when a base is spent.
-pub fn fresh_delta(value: &Value, base: Base, base_blob: &Value) -> Option<Encoded> {
-    match differ(value, Ancestry { base, spent_bytes: 0, last_bytes: 0, deltas: None }, base_blob.bytes()) {
+pub fn fresh_delta(value: &Value, base: &ExpandedBase) -> Option<Encoded> {
+    match base.differ(value, Ancestry { base: base.base(), spent_bytes: 0, last_bytes: 0, deltas: None })? {
         Difference::Small(delta) => Some(delta),
         Difference::Drifted | Difference::Unrelated => None,
     }

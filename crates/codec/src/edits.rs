@@ -72,11 +72,32 @@ impl<'a> Pieces<'a> {
 
 /// The item's value. `blobs` are those of [`Item::blobs`]. `None` unless they and the tail have the item's fingerprint.
 pub fn rebuild(item: &Item, blobs: &[Value]) -> Option<Value> {
-    let formed = decode(item.formed_fingerprint(), item.form, blobs)?;
+    with_tail(item, decode(item.formed_fingerprint(), item.form, blobs)?)
+}
+
+/// The same, for a value that is to become a delta on the item's base.
+pub fn rebuild_beside_base(item: &Item, blobs: &[Value]) -> Option<(Value, ExpandedBase)> {
+    let (formed, base) = formed_beside_base(item, blobs, None)?;
+    Some((with_tail(item, formed)?, base))
+}
+
+fn with_tail(item: &Item, formed: Value) -> Option<Value> {
     match item.tail {
         Some(_) => Some(Value::new(Pieces::of(item)?.join(formed.bytes())?.into())),
         None => Some(formed),
     }
+}
+
+/// The value beneath the item's tail.
+fn formed_beside_base(item: &Item, blobs: &[Value], at_hand: Option<ExpandedBase>) -> Option<(Value, ExpandedBase)> {
+    let (base, fingerprint) = (base_of(item), item.formed_fingerprint());
+    let expanded = at_hand.filter(|it| it.base == base).or_else(|| ExpandedBase::of(base, blobs.last()?))?;
+    let old = &expanded.bytes;
+    let formed = match (item.form, blobs) {
+        (Form::Delta { .. }, [own, _]) => delta::apply(old, own.bytes(), fingerprint.size_bytes as usize)?.into(),
+        _ => old.clone(),
+    };
+    Some((Value::checked(formed, fingerprint)?, expanded))
 }
 
 /// The item's value after one more patch. `None` if the blobs don't give that value, or the patch doesn't fit it.
@@ -91,14 +112,7 @@ pub fn fold(
     at_hand: Option<ExpandedBase>,
     mut patch: &[u8],
 ) -> Option<(Value, ExpandedBase)> {
-    let (base, fingerprint) = (base_of(item), item.formed_fingerprint());
-    let expanded = at_hand.filter(|it| it.base == base).or_else(|| ExpandedBase::of(base, blobs.last()?))?;
-    let old = &expanded.bytes;
-    let formed = match (item.form, blobs) {
-        (Form::Delta { .. }, [own, _]) => delta::apply(old, own.bytes(), fingerprint.size_bytes as usize)?.into(),
-        _ => old.clone(),
-    };
-    let formed = Value::checked(formed, fingerprint)?;
+    let (formed, expanded) = formed_beside_base(item, blobs, at_hand)?;
     let pieces = Pieces::of(item)?;
     let mut value = Vec::with_capacity(formed.bytes().len() + item.tail_bytes() + patch.len());
     value.extend_from_slice(formed.bytes());

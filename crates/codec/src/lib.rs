@@ -28,7 +28,7 @@ mod step;
 pub use adopt::{adopt, adopt_on_base, fresh_delta, short_patch};
 use bytes::Bytes;
 pub use digests::{Digests, sha256};
-pub use edits::{fold, patch, rebuild};
+pub use edits::{fold, patch, rebuild, rebuild_beside_base};
 pub use excerpt::Excerpt;
 pub use frames::FRAME_BYTES;
 use oncekv_types::{Base, Blob, Fingerprint, Form, Item, Sketch, Value};

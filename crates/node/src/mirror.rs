@@ -60,7 +60,8 @@ async fn stored_form(
     };
     let (name, base) = (cx.env(|env| env.unique()), oncekv_codec::base_of(&item));
     let (base_blob, _reservation) = if has_base && item.tail.is_some() { read(base.blob).await? } else { None }.unzip();
-    let (item, blob) = cx.compute(move || encode_again(item, &value, base_blob, name)).await;
+    let expand = move || oncekv_codec::ExpandedBase::of(base, &base_blob?);
+    let (item, blob) = cx.compute(move || encode_again(item, &value, expand(), name)).await;
     Ok(Response::Found { item, value: Some(blob) })
 }
 

@@ -12,7 +12,7 @@ use crate::{
     reads::reading_bytes,
     task::Served,
 };
-use oncekv_codec::Encoded;
+use oncekv_codec::{Encoded, ExpandedBase};
 use oncekv_storage::{Located, Record, Result, View};
 use oncekv_types::{
     Blob, Cursor, CutRequest, Error, Form, Item, Key, NodeId, PIECES, Page, PageSize, ScanEntry, Selection, SnapshotId,
@@ -148,17 +148,17 @@ fn stored_form(item: Item, mut blobs: Vec<Value>, has_base: bool) -> Option<(Ite
     if goes_as_it_is(&item, has_base) {
         return Some((item, blobs.pop()?));
     }
-    let value = oncekv_codec::rebuild(&item, &blobs)?;
+    let (value, base) = oncekv_codec::rebuild_beside_base(&item, &blobs)?;
     if item.attributes.contains_key(PIECES) {
         return Some((Item { form: Form::Plain, ..item }, value));
     }
-    let base = blobs.pop().filter(|_| has_base && item.tail.is_some());
+    let base = Some(base).filter(|_| has_base && item.tail.is_some());
     Some(encode_again(item, &value, base, CutRequest::UNNAMED))
 }
 
 /// The item with no tail, and its blob. That is a delta only if it is given its base.
-pub fn encode_again(item: Item, value: &Value, base_blob: Option<Value>, name: Unique) -> (Item, Value) {
-    let delta = base_blob.and_then(|blob| oncekv_codec::fresh_delta(value, oncekv_codec::base_of(&item), &blob));
+pub fn encode_again(item: Item, value: &Value, base: Option<ExpandedBase>, name: Unique) -> (Item, Value) {
+    let delta = base.and_then(|base| oncekv_codec::fresh_delta(value, &base));
     let Encoded { blob, form } = delta.unwrap_or_else(|| oncekv_codec::compress(value));
     let form = match form {
         Form::Delta { stored, base, sketch, .. } => Form::Delta { stored, base, spent_bytes: 0, sketch },

@@ -53,7 +53,10 @@ fn stored_form(item: &Item, value: &Value, listed: &[Listed]) -> Option<Content>
             let is_base = |other: &Item| !other.keeps_earlier() && other.base_version() == item.base_version();
             let (base, base_value) =
                 listed.iter().find(|it| is_base(&it.1)).and_then(|it| Some((&it.1, it.2.as_ref()?)))?;
-            oncekv_codec::fresh_delta(value, Base { blob: base.blob(), expanded_bytes: None }, base_value)?
+            oncekv_codec::fresh_delta(
+                value,
+                &oncekv_codec::ExpandedBase::of(Base { blob: base.blob(), expanded_bytes: None }, base_value)?,
+            )?
         }
     };
     let form = match encoded.form {
