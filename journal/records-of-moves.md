@@ -46,6 +46,8 @@ emptying a trash folder would make no room on a full node. For the same reason a
 - An intent on the new name counted as the value's arrival. But [its decision may be gone](bugs/recover-drops-a-retained-value-of-an-open-move.md), as in seed 8880.
 - A value was to be retained by the time its new name's range is forced. But the move may apply only when the old name's range is forced, later, as in seed 7700828. So [the logs are applied first](bugs/recover-forces-a-move-s-target-before-its-source.md).
 - A free new name was taken to stay free until its range is forced. But [another retained value, or a put in that range's log, may take it](bugs/recover-leaves-two-values-for-one-name.md).
+- Each record was taken to lead on to one other. But [a value may repeat a move](bugs/recover-names-but-loses-a-value-that-returned-to-a-name.md), and [another's move may replace its record](bugs/another-value-s-move-replaces-the-record.md).
+- A range that had reached a move's stamp was taken to have the move. But [stamps don't order two ranges](bugs/recover-goes-by-another-range-s-stamp.md).
 
 ## What it costs
 

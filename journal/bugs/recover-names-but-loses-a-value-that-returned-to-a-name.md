@@ -13,4 +13,4 @@ So it stopped at the second move from `b/` to `d/`, which had arrived, and took 
 
 **The checks.** `--missed-moves` excused a loss on the node's own word that it lacked a value, and then only asked whether the document had been saved twice. It now reads the messages to that node:
 one of the document's saves must have come without its value, before any move had followed it. A taken old name no longer excuses a value that could have had its new one.
-Neither excuse had hidden this bug. The runs had hardly ever drawn the same move twice.
+Neither excuse had hidden this bug. The runs had hardly ever drawn the same move twice, and 1,407 of them missed it. They now repeat moves, and with the bug planted again, 6 of 249 failed.

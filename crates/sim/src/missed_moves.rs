@@ -278,25 +278,44 @@ impl Run<'_> {
                 self.documents[number].is_deleted = true;
             }
             _ => {
-                let to = self.draw_target(number);
-                let batch = Batch::new(vec![Operation::new(key(&to), Action::Move(Source::new(key(&name))))]);
-                let idempotency_key = Some(format!("{:?}", self.cluster.now));
-                let answer = self.ask(Request::Batch(Batch { idempotency_key, ..batch }.into()));
-                assert!(matches!(answer, Response::Batched(BatchOutcome::Applied(_))), "wrong answer: {answer:?}");
-                self.heard.borrow_mut().moved.extend(&self.documents[number].saves);
-                self.documents[number].names.push(to);
-                if how == 4 {
+                self.draw_route(number).into_iter().for_each(|to| self.rename(number, to));
+                if how == 4 && self.is_free(&name) {
                     self.create(name);
                 }
             }
         }
     }
 
+    fn rename(&mut self, number: usize, to: String) {
+        let from = Source::new(key(self.documents[number].name()));
+        let batch = Batch::new(vec![Operation::new(key(&to), Action::Move(from))]);
+        let idempotency_key = Some(format!("{:?}", self.cluster.now));
+        let answer = self.ask(Request::Batch(Batch { idempotency_key, ..batch }.into()));
+        assert!(matches!(answer, Response::Batched(BatchOutcome::Applied(_))), "wrong answer: {answer:?}");
+        self.heard.borrow_mut().moved.extend(&self.documents[number].saves);
+        self.documents[number].names.push(to);
+    }
+
+    fn is_free(&self, name: &str) -> bool {
+        self.documents.iter().all(|it| it.is_deleted || it.name() != name)
+    }
+
+    /// The names that it takes in turn. Some routes repeat a move, and so replace its record.
+    fn draw_route(&mut self, number: usize) -> Vec<String> {
+        let pairs = self.documents.iter().filter_map(|it| it.names.get(..2));
+        let pairs = Vec::from_iter(pairs.filter(|pair| pair.iter().all(|name| self.is_free(name))).map(<[_]>::to_vec));
+        let (own, next) = (self.documents[number].name().to_owned(), self.draw_target(number));
+        match self.cluster.dice.within(0..8) {
+            0 => vec![next.clone(), own, next, self.new_name()],
+            1 if !pairs.is_empty() => pairs[self.cluster.dice.within(0..pairs.len())].clone(),
+            _ => vec![next],
+        }
+    }
+
     /// A new name, or one that no document has now, and that this one or any has had.
     fn draw_target(&mut self, number: usize) -> String {
-        let is_free = |name: &&String| self.documents.iter().all(|it| it.is_deleted || it.name() != *name);
         let owners = if self.cluster.dice.chance(60) { &self.documents[number..=number] } else { &self.documents };
-        let free = Vec::from_iter(owners.iter().flat_map(|it| &it.names).filter(is_free).cloned());
+        let free = Vec::from_iter(owners.iter().flat_map(|it| &it.names).filter(|name| self.is_free(name)).cloned());
         match self.cluster.dice.chance(self.reuse_percent) && !free.is_empty() {
             true => free[self.cluster.dice.within(0..free.len())].clone(),
             false => self.new_name(),
@@ -308,6 +327,12 @@ impl Run<'_> {
             Response::Found { value, .. } => Some(value.expect("it was asked for").bytes()[0].into()),
             _ => None,
         }
+    }
+
+    /// Whether two moves, of any documents, have gone between the same two of these names.
+    fn has_repeated_move(&self, names: &[String]) -> bool {
+        let all = Vec::from_iter(self.documents.iter().flat_map(|it| it.names.windows(2)));
+        names.windows(2).any(|own| all.iter().filter(|&&it| it == own).count() > 1)
     }
 
     fn check_recovery(&mut self) {
@@ -330,9 +355,10 @@ impl Run<'_> {
             if number < DOCUMENTS && !self.documents[number].is_deleted && !found.contains(&Some(number)) {
                 let saves = &self.documents[number].saves;
                 let taken = BTreeSet::from_iter(names.iter().zip(&found).filter(|it| it.1.is_some()).map(|it| it.0));
-                // A value from before a save may have only its old name. Any other may also have its new one.
+                // No record names a value from before a save, or one whose move was repeated. Only its old name is safe.
                 let is_an_old_name_taken = found[..found.len() - 1].iter().any(Option::is_some);
-                let has_no_free_name = is_an_old_name_taken && (taken.len() > 1 || !saves.is_empty());
+                let has_no_free_name =
+                    is_an_old_name_taken && (taken.len() > 1 || !saves.is_empty() || self.has_repeated_move(&names));
                 let may_go = has_no_free_name || saves.iter().any(|it| self.heard.borrow().lacks_value_of(it));
                 let is_excused = may_go && names.iter().any(|name| named.contains(&key(name)));
                 assert!(is_excused, "lost move: {names:?} have {found:?}, and not {number}; it named {named:?}");

@@ -76,8 +76,10 @@ impl Departures {
             cx.warm(Vec::from_iter(page.iter().flat_map(|moved| [&moved.from, &moved.to.key]))).await?;
             let mut needed = Vec::new();
             for moved in page {
-                if cx.with(|replicas, env| retained::is_needed(replicas, env, moved))? {
-                    needed.extend(cx.env(|env| env.store.view().item(&moved.from))?.map(|own| (moved, own.item)));
+                if let Some(own) = cx.env(|env| env.store.view().item(&moved.from))?
+                    && cx.with(|replicas, env| retained::is_needed(replicas, env, &own.item, moved))?
+                {
+                    needed.push((moved, own.item));
                 }
             }
             let steps = in_steps(cx, needed, |(moved, item)| (&moved.from, Some(item)));

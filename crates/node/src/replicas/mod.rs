@@ -67,6 +67,7 @@ pub mod suspects;
 mod table;
 pub mod tick;
 pub mod tombstones;
+pub mod trail;
 pub mod unapplied_moves;
 mod versions;
 mod watchers;

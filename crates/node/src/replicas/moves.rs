@@ -4,7 +4,7 @@
 //! which keys it lacks.
 
 use super::{
-    Replica, intents,
+    intents,
     receipts::{bounds, filed_under},
     retained,
     table::Replicas,
@@ -27,25 +27,21 @@ pub fn following<'a>(view: &'a View, first: &MoveName, end: &Key) -> impl Iterat
     view.rows(NodeTable::Moves, &row_name(first), &end).map(|row| row.map(|(_, moved)| moved))
 }
 
-/// The first move that has taken a value from that key, once this one had begun.
+/// All that have taken values from the key.
+pub fn leaving<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<Move>> + use<'a> {
+    following(view, &MoveName { from: key.clone(), to: Key::default() }, &key.successor())
+}
+
+/// Some move that may have taken the value on from that key.
 pub fn next(view: &View, to: &Destination) -> Result<Option<Move>> {
-    let (all, mut first) = (MoveName { from: to.key.clone(), to: Key::default() }, None::<Move>);
-    for moved in following(view, &all, &to.key.successor()) {
-        let moved = moved?;
-        if moved.version == to.version {
-            return Ok(Some(moved));
-        }
-        if moved.stamp >= to.began && first.as_ref().is_none_or(|first| moved.stamp < first.stamp) {
-            first = Some(moved);
-        }
-    }
-    Ok(first)
+    leaving(view, &to.key)
+        .find(|row| row.as_ref().map_or(true, |it| it.version == to.version || it.stamp >= to.began))
+        .transpose()
 }
 
 /// A move that has taken a value from the key since then. It looks at only a few, since a key may be renamed to many.
 pub fn any_since(view: &View, key: &Key, stamp: Stamp) -> Result<Option<Move>> {
-    let all = following(view, &MoveName { from: key.clone(), to: Key::default() }, &key.successor());
-    let few = all.take(8).collect::<Result<Vec<_>>>()?;
+    let few = leaving(view, key).take(8).collect::<Result<Vec<_>>>()?;
     Ok(few.into_iter().filter(|moved| moved.stamp > stamp).min_by_key(|moved| moved.stamp))
 }
 
@@ -69,10 +65,14 @@ pub fn is_there(view: &View, to: &Destination) -> Result<bool> {
     Ok(view.item(&to.key)?.is_some_and(|own| own.item.version == to.version))
 }
 
-/// Whether the value may have left its new name by a move that has no record here. A copy takes the items before the records.
+/// Whether a move from the key since then may have no record here. A copy takes the items before the records.
+pub fn may_lack_records(replicas: &Replicas, key: &Key, since: Stamp) -> bool {
+    !replicas.owner(key).is_some_and(|owner| owner.is_complete() && owner.range().recovered_at < Some(since))
+}
+
+/// Whether the value may have left its new name by such a move.
 pub fn may_have_gone_on(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Move) -> Result<bool> {
-    let has_all_records = |owner: &Replica| owner.is_complete() && owner.range().recovered_at < Some(*stamp);
-    Ok(!replicas.owner(&to.key).is_some_and(has_all_records) && !is_there(view, to)?)
+    Ok(may_lack_records(replicas, &to.key, *stamp) && !is_there(view, to)?)
 }
 
 /// Whether the move's new name here has the value, has had it, or is about to take it.

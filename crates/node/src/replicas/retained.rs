@@ -5,11 +5,11 @@
 //!
 //! They lie under [keys](Key::retained) beyond every range. So they are this node's alone, and no client, peer or check sees them.
 
-use super::{intents::Taking, moves, remains::Remains, table::Replicas, tombstones};
+use super::{history, intents::Taking, moves, remains::Remains, table::Replicas, tombstones, trail::Trail};
 use crate::env::Env;
 use oncekv_service::Setback;
 use oncekv_storage::{Record, Result, View};
-use oncekv_types::{Key, Move, Span, Stamp, Tombstone, format};
+use oncekv_types::{Item, Key, Move, Span, Stamp, Tombstone, format};
 use std::{cmp::Reverse, collections::BTreeSet};
 
 /// The attribute that has its move.
@@ -29,17 +29,21 @@ pub fn has_value_since(env: &Env, key: &Key, stamp: Stamp) -> Result<bool> {
     Ok(env.store.view().item(key)?.is_some_and(|own| own.item.stamp() >= stamp && is_enough(&own)))
 }
 
-/// It goes by what is known here, and errs on the side of keeping the value.
-pub fn is_needed(replicas: &Replicas, env: &Env, moved: &Move) -> Result<bool> {
-    let (view, mut next, mut passed) = (env.store.view(), Some(moved.clone()), BTreeSet::new());
-    while let Some(moved) = next.filter(|it| is_member(replicas, env, &it.to.key) && passed.insert(it.to.version)) {
+/// For the item that the move's old name had here. It goes by what is known here, and errs on the side of keeping the value.
+pub fn is_needed(replicas: &Replicas, env: &Env, item: &Item, moved: &Move) -> Result<bool> {
+    let (view, mut trail) = (env.store.view(), Trail::from_item(item, vec![moved.clone()]));
+    while trail.is_certain()
+        && let Some(moved) = trail.pop().filter(|it| is_member(replicas, env, &it.to.key))
+    {
         if !has_value_since(env, &moved.to.key, moved.to.began)? || moves::may_have_gone_on(replicas, view, &moved)? {
             return Ok(true);
         }
         // The key may have got its present value after this one had left it again.
-        next = if moves::is_there(view, &moved.to)? { None } else { moves::next(view, &moved.to)? };
+        if !moves::is_there(view, &moved.to)? {
+            trail.go_on(&moved, moves::leaving(view, &moved.to.key).collect::<Result<_>>()?);
+        }
     }
-    Ok(false)
+    Ok(!trail.is_certain())
 }
 
 /// Keeps the value that the move's old name has from before it, whatever becomes of that key, unless that is not needed. Returns
@@ -47,7 +51,7 @@ pub fn is_needed(replicas: &Replicas, env: &Env, moved: &Move) -> Result<bool> {
 pub fn add(replicas: &mut Replicas, env: &mut Env, moved: &Move) -> Result<bool> {
     let (view, key) = (env.store.view(), Key::retained(moved.to.version));
     if let Some(own) = view.item(&moved.from)?.filter(|own| !own.needs_repair() && own.item.stamp() < moved.stamp)
-        && is_needed(replicas, env, moved)?
+        && is_needed(replicas, env, &own.item, moved)?
         && view.item(&key)?.is_none()
     {
         let mut item = own.item.clone();
@@ -69,11 +73,12 @@ pub(super) fn add_ahead(replicas: &mut Replicas, env: &mut Env, moved: &Move) ->
     Ok(())
 }
 
-/// From this key on. One that damage has made useless comes with no move.
-pub fn list<'a>(view: &'a View, from: &Key) -> impl Iterator<Item = Result<(Key, Option<Move>)>> + use<'a> {
+/// From this key on. One that damage has made useless comes with no item and move.
+pub fn list<'a>(view: &'a View, from: &Key) -> impl Iterator<Item = Result<(Key, Option<(Item, Move)>)>> + use<'a> {
     let read = |record: Record| {
         let text = record.item.attributes.get(MOVE).filter(|_| !record.needs_repair())?;
-        format::decode(&hex::decode(text).ok()?).ok()
+        let moved = format::decode(&hex::decode(text).ok()?).ok()?;
+        Some((record.item, moved))
     };
     view.items(&Span::retained().from(from)).map(move |row| row.map(|(key, record)| (key, read(record))))
 }
@@ -99,25 +104,30 @@ struct Stray {
 fn strays(replicas: &Replicas, view: &View) -> Result<Vec<Stray>> {
     let mut strays = Vec::new();
     for row in list(view, &Key::default()) {
-        let (retained, Some(mut moved)) = row? else { continue };
-        let (old_name, mut passed) = (moved.from.clone(), BTreeSet::new());
-        let mut is_same = view.item(&retained)?.is_some_and(|own| own.item.version == moved.version);
-        // A copy passes over the names in between. The value may have gone from one name to another several times.
-        while moves::has_arrived(replicas, view, &moved)?
-            && passed.insert(moved.to.version)
-            && let Some(next) = moves::next(view, &moved.to)?
-        {
-            is_same &= next.version == moved.to.version;
-            moved = next;
+        let (retained, Some((item, first))) = row? else { continue };
+        let records = moves::leaving(view, &first.from).chain([Ok(first.clone())]).collect::<Result<_>>()?;
+        let mut trail = Trail::from_item(&item, records);
+        let stray =
+            |new_name, stamp| Stray { retained: retained.clone(), old_name: first.from.clone(), new_name, stamp };
+        if !trail.is_certain() && moves::may_lack_records(replicas, &first.from, first.stamp) {
+            strays.push(stray(None, first.stamp));
+            continue;
         }
-        let is_intact = view.item(&moved.to.key)?.map(|own| !own.needs_repair());
-        // The lost members may have resolved the intent, and its home erased the decision. It then ends here as if aborted.
-        let is_pending = moves::is_pending(replicas, view, &moved.to)?;
-        let is_missed =
-            !moves::has_arrived(replicas, view, &moved)? || moves::may_have_gone_on(replicas, view, &moved)?;
-        if is_intact == Some(false) || is_pending || is_missed {
-            let new_name = (is_same && is_intact != Some(true)).then_some(moved.to.key);
-            strays.push(Stray { retained, old_name, new_name, stamp: moved.stamp });
+        while let Some(moved) = trail.pop() {
+            let has_arrived = moves::has_arrived(replicas, view, &moved)?;
+            // A copy passes over the names in between.
+            if has_arrived && trail.go_on(&moved, moves::leaving(view, &moved.to.key).collect::<Result<_>>()?) {
+                continue;
+            }
+            let is_intact = view.item(&moved.to.key)?.map(|own| !own.needs_repair());
+            // The lost members may have resolved the intent, and its home erased the decision. It then ends here as if aborted.
+            let is_pending = moves::is_pending(replicas, view, &moved.to)?;
+            let is_missed = !has_arrived || moves::may_have_gone_on(replicas, view, &moved)?;
+            if is_intact == Some(false) || is_pending || is_missed {
+                strays
+                    .push(stray((trail.is_certain() && is_intact != Some(true)).then_some(moved.to.key), moved.stamp));
+                break;
+            }
         }
     }
     Ok(strays)
@@ -153,7 +163,9 @@ pub(super) fn give_back(
 ) -> Result<()> {
     for (retained, key) in returns {
         let (Some(taken), None) = (env.store.view().item(&retained)?, env.store.view().item(&key)?) else { continue };
-        let (stamp, now_unix_ms) = (remains.stamps.last, env.today_unix_ms());
+        // A replica that has missed its range's split has no stamps, and an older value would give way to the key's delete marker.
+        let newest_kept = history::kept(env.store.view(), &key).next().transpose()?.map(|(_, it)| it.item.stamp());
+        let (stamp, now_unix_ms) = (remains.stamps.last.max(newest_kept.unwrap_or_default()), env.today_unix_ms());
         let before = tombstones::take(env.store.writable(replicas.custody), &key, |_| true)?;
         let mut dated = taken.item.clone();
         let before = before.unwrap_or(Tombstone { past: remains.stamps.erased, ..Tombstone::default() });

@@ -6,16 +6,17 @@ use crate::{
     cx::Cx,
     reads,
     records::page,
-    replicas::{intents, moves, retained, tombstones},
+    replicas::{intents, moves, retained, tombstones, trail::Trail},
     routing::{Router, Who},
     task::{FIND_WITHIN, Fail, Served, survive},
 };
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use oncekv_replication::Command;
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, Destination, Key, Move, MoveName, Span, Stamp};
-use oncekv_wire::{Op, Reply};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use oncekv_types::{ClusterTime, Destination, Item, Key, Move, MoveName, Span, Stamp};
+use oncekv_wire::{Op, Reply, RowKind};
+use std::{sync::Arc, time::Duration};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A walk is followed by a rest that is so many times as long.
@@ -38,19 +39,30 @@ pub async fn whereabouts(cx: &Cx, to: Destination) -> Served<Reply> {
     Ok(Reply::Whereabouts { stamp, next: next.map(|moved| moved.to) })
 }
 
-async fn ask(cx: &Cx, router: &Router, to: Destination) -> Served<Reply> {
-    Ok(router.call(&to.key.clone(), Who::Reader, cx.now() + FIND_WITHIN, Op::Whereabouts(to)).await?.1)
+/// The stamp of the key's item, and its records. With `wants_all` unset, those may be left out if none is since the move began.
+async fn ask(cx: &Cx, router: &Router, to: Destination, wants_all: bool) -> Served<(Option<Stamp>, Vec<Move>)> {
+    let (key, mut records) = (to.key.clone(), Vec::new());
+    let (node, reply) = router.call(&key, Who::Reader, cx.now() + FIND_WITHIN, Op::Whereabouts(to)).await?;
+    let Reply::Whereabouts { stamp, next } = reply else { return Err(Fail::Lost) };
+    let mut from = (wants_all || next.is_some()).then(Bytes::new);
+    while let Some(start) = from {
+        let op = Op::ListRemainingRows { span: Span::only(&key), from: start, kind: RowKind::Move.named() };
+        let Reply::Rows { rows, next } = cx.ask(node, op).await? else { return Err(Fail::Lost) };
+        for (_, row) in rows {
+            records.push(row.read().map_err(|_| Fail::Lost)?);
+        }
+        from = next;
+    }
+    Ok((stamp, records))
 }
 
 /// The keys that may have the value now, each with the least stamp that it has there. There are none once it has been deleted.
-async fn follow(cx: &Cx, router: &Router, to: Destination) -> Served<Vec<(Key, Stamp)>> {
-    let (mut next, mut passed, mut found) = (Some(to), BTreeSet::new(), Vec::new());
-    while let Some(to) = next.take().filter(|to| passed.insert(to.version)) {
-        let Reply::Whereabouts { stamp, next: onward } = ask(cx, router, to.clone()).await? else {
-            return Err(Fail::Lost);
-        };
-        found.extend(stamp.map(|stamp| (to.key, stamp.min(to.began))));
-        next = onward;
+async fn follow(cx: &Cx, router: &Router, mut trail: Trail) -> Served<Vec<(Key, Stamp)>> {
+    let mut found = Vec::new();
+    while let Some(moved) = trail.pop() {
+        let (stamp, records) = ask(cx, router, moved.to.clone(), !trail.is_certain()).await?;
+        trail.go_on(&moved, records);
+        found.extend(stamp.map(|stamp| (moved.to.key, stamp.min(moved.to.began))));
     }
     Ok(found)
 }
@@ -63,7 +75,7 @@ pub async fn release_retained_forever(cx: Cx, router: Arc<Router>) -> Served<()>
         cx.sleep(rest).await;
         let began = cx.now();
         if cx.with(|replicas, _| std::mem::take(&mut replicas.may_retain)) {
-            let is_needless = async |moved| is_needless(&cx, &router, moved).await;
+            let is_needless = async |(item, moved)| is_needless(&cx, &router, item, moved).await;
             if survive(release(&cx, is_needless).await)? != Some(true) {
                 cx.with(|replicas, _| replicas.may_retain = true);
             }
@@ -72,11 +84,17 @@ pub async fn release_retained_forever(cx: Cx, router: Arc<Router>) -> Served<()>
     }
 }
 
-async fn is_needless(cx: &Cx, router: &Router, moved: Move) -> Served<bool> {
-    if !cx.with(|replicas, env| retained::is_needed(replicas, env, &moved))? {
+async fn is_needless(cx: &Cx, router: &Router, item: Item, moved: Move) -> Served<bool> {
+    if !cx.with(|replicas, env| retained::is_needed(replicas, env, &item, &moved))? {
         return Ok(true);
     }
-    for (key, stamp) in follow(cx, router, moved.to.clone()).await? {
+    let old_name = Destination { key: moved.from.clone(), ..moved.to.clone() };
+    let mut records = match item.version == moved.version {
+        true => Vec::new(),
+        false => ask(cx, router, old_name.clone(), true).await?.1,
+    };
+    records.push(moved);
+    for (key, stamp) in follow(cx, router, Trail::from_item(&item, records)).await? {
         let lacks = cx.with(|replicas, env| {
             Result::Ok(retained::is_member(replicas, env, &key) && !retained::has_value_since(env, &key, stamp)?)
         });
@@ -85,11 +103,11 @@ async fn is_needless(cx: &Cx, router: &Router, moved: Move) -> Served<bool> {
         }
     }
     // Unless the old name's range answers, a forced recovery may have lost the new name, and be about to give back the old one.
-    ask(cx, router, Destination { key: moved.from, ..moved.to }).await.map(|_| true)
+    ask(cx, router, old_name, false).await.map(|_| true)
 }
 
 /// Returns whether none is left of those that were retained as it began.
-pub async fn release<F>(cx: &Cx, is_needless: impl Fn(Move) -> F) -> Served<bool>
+pub async fn release<F>(cx: &Cx, is_needless: impl Fn((Item, Move)) -> F) -> Served<bool>
 where
     F: Future<Output = Served<bool>>,
 {
@@ -99,8 +117,8 @@ where
         let listed;
         (listed, from) = cx.read_index(&view, move |view: &View| page(retained::list(view, &start), limit)).await?;
         drop(view);
-        cx.warm(Vec::from_iter(listed.iter().filter_map(|(_, moved)| Some(&moved.as_ref()?.to.key)))).await?;
-        let judge = |(key, moved): (Key, Option<Move>)| {
+        cx.warm(Vec::from_iter(listed.iter().filter_map(|(_, moved)| Some(&moved.as_ref()?.1.to.key)))).await?;
+        let judge = |(key, moved): (Key, Option<(Item, Move)>)| {
             let verdict = moved.map(&is_needless);
             async move {
                 let Some(verdict) = verdict else { return Ok(Some(key)) };
@@ -168,7 +186,11 @@ async fn make_room(cx: &Cx, router: &Router, span: Span) -> Served<()> {
     cx.tick().await;
     let has_all_members = cx.with(|replicas, _| own(replicas)).is_some_and(|(_, least, _)| least >= Some(applied));
     let is_due = |moved: Move| async move {
-        Ok(if has_all_members { moved.stamp <= last } else { follow(cx, router, moved.to).await?.is_empty() })
+        Ok(if has_all_members {
+            moved.stamp <= last
+        } else {
+            follow(cx, router, Trail::from_move(moved)).await?.is_empty()
+        })
     };
     erase_where(cx, span.clone(), is_due, true).await
 }

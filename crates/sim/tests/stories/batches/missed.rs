@@ -11,7 +11,7 @@ use crate::{
 use oncekv_replication::Command;
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Dice, Shape, ms, secs};
-use oncekv_types::{Action, Fingerprint, Key, Operation, Source, Value};
+use oncekv_types::{Action, Fingerprint, Keep, Key, Operation, Source, Value};
 use oncekv_wire::{Message, Op, RowKind};
 use std::collections::BTreeSet;
 
@@ -99,6 +99,46 @@ fn a_value_keeps_a_name_though_it_has_returned_to_an_earlier_one_before_its_last
             assert!([first, between, "front-z"].map(|name| value_of(cluster, name)).contains(&value));
         });
     }
+}
+
+/// That one's record replaces its own, and leads to a name that the survivor has.
+#[test]
+fn a_value_keeps_a_name_though_another_has_since_made_the_same_move() {
+    tell_on_ranges(3, false, |cluster| {
+        let ([leader, other, behind], value) = (members(cluster, "front-z"), value_of(cluster, &name(0)));
+        let (first, between) = (&*name(0), "front-20-between");
+        cluster.kill(behind);
+        cluster.sleep(secs(3));
+        for names in [[first, between, "front-z"], [&name(1), first, between]] {
+            names.windows(2).for_each(|it| rename(cluster, it[0], it[1]));
+        }
+        cluster.hold_back(behind, &[key("front-z")]);
+        cluster.sleep(secs(5));
+        cluster.start(behind);
+        lose(cluster, [leader, other]);
+        assert!([first, "front-z"].map(|name| value_of(cluster, name)).contains(&value));
+    });
+}
+
+/// The survivor's replica of the old name's range is then empty, and its keys include the move's delete marker.
+#[test]
+fn a_value_gets_its_old_name_back_under_a_history_rule_though_the_survivor_has_missed_a_split() {
+    tell_on_ranges(3, true, |cluster| {
+        let (from, to) = ("front-00-z", "front-z");
+        cluster.keep_versions(&[("front-0", Keep::default())]);
+        [from, to].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100)));
+        cluster.sleep(secs(1));
+        let ([leader, other, behind], value) = (leave_behind_at(cluster, from, to), value_of(cluster, from));
+        rename(cluster, from, to);
+        cluster.sleep(secs(1));
+        cluster.hold_back(behind, &[key(from), key(to)]);
+        let parent = range_of(cluster, from).id;
+        (0..10).for_each(|number| _ = version(cluster.put(leader, &format!("front-00-{number}"), 10_000)));
+        cluster
+            .eventually("no split", |cluster| (range_of(cluster, from).id != parent).then_some(()).ok_or("yet".into()));
+        lose(cluster, [leader, other]);
+        assert_eq!(value_of(cluster, from), value);
+    });
 }
 
 /// The cluster's time spreads only with pings. So the survivor's last entry there has a later stamp than the move, which followed it.
