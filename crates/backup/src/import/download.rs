@@ -7,7 +7,7 @@ use super::{
     listing::Listed,
     source::{Refusal, Source, header, next_chunk},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, Method, header::IF_UNMODIFIED_SINCE};
@@ -16,17 +16,21 @@ use md5::{Digest, Md5};
 use oncekv_api::MAX_PARTS;
 use oncekv_types::{Attributes, checksum_after};
 use serde::Deserialize;
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, SystemTime},
+};
 
 const PARTS_AT_ONCE: usize = 8;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Tagging {
+    #[serde(default)]
     tag_set: TagSet,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct TagSet {
     #[serde(rename = "Tag", default)]
     tags: Vec<Tag>,
@@ -117,6 +121,20 @@ async fn part_sizes(source: &Source, name: &str, listed: &Listed) -> Result<Vec<
     Ok(sizes.into_iter().flatten().filter(|_| total == Some(listed.size_bytes)).collect())
 }
 
+/// Amazon counts an object's tags only for a key that may read them. So it also asks for uncounted ones, until that is known.
+async fn tags(source: &Source, name: &str, listed: &Listed, are_counted: bool) -> Result<Vec<(String, String)>> {
+    if !are_counted && source.has_shown_tags.load(Relaxed) {
+        return Ok(Vec::new());
+    }
+    let tags = match source.get_xml(name, &query(listed, Some(("tagging", ""))), "Tagging").await {
+        Err(error) if !are_counted && matches!(Refusal::status_of(&error), Some(400 | 405 | 501)) => Vec::new(),
+        Err(error) if Refusal::status_of(&error).is_some() => bail!(LeftOut(format!("for its tags, {error}"))),
+        answer => answer.map(|tagging: Tagging| tagging.tag_set.tags)?,
+    };
+    source.has_shown_tags.store(true, Relaxed);
+    Ok(tags.into_iter().map(|tag| (tag.key, tag.value)).collect())
+}
+
 impl Download {
     pub async fn begin(source: &Source, name: &str, listed: Listed, trusts_etags: bool) -> Result<Self> {
         let (part_sizes, own) = (part_sizes(source, name, &listed).await?, query(&listed, None));
@@ -134,11 +152,7 @@ impl Download {
             (header(&headers, "etag").trim_matches('"'), size_bytes) == (&*listed.etag, listed.size_bytes),
             LeftOut::new("it has changed since it was listed")
         );
-        let mut tags = Vec::new();
-        if !["", "0"].contains(&header(&headers, "x-amz-tagging-count")) {
-            let tagging: Tagging = source.get_xml(name, &query(&listed, Some(("tagging", ""))), "Tagging").await?;
-            tags.extend(tagging.tag_set.tags.into_iter().map(|tag| (tag.key, tag.value)));
-        }
+        let tags = tags(source, name, &listed, !["", "0"].contains(&header(&headers, "x-amz-tagging-count"))).await?;
         let attributes =
             oncekv_s3::elsewhere::attributes(&headers, tags, &listed.etag, &part_sizes).map_err(LeftOut)?;
         let digest = listed.etag.split_once('-').filter(|_| !part_sizes.is_empty()).map_or(&*listed.etag, |it| it.0);

@@ -46,7 +46,7 @@ pub struct Options {
     #[arg(long)]
     standby: bool,
     /// Give up the versions from an earlier import that the source has since replaced or deleted. Otherwise their objects
-    /// stay as they are, and the command fails at the end
+    /// are left out, and the bucket stays read-only
     #[arg(long)]
     overwrite: bool,
     /// Also read what earlier imports have copied from both stores, and compare its bytes, headers and tags
@@ -169,7 +169,8 @@ impl Options {
             let (rules, bar) = (restore::in_force(&prefix, &settings), progress(rounds::PROGRESS));
             let transfer = Transfer { options: self, source, client: &cluster.client, rules, bar };
             let report = Rounds::new(&transfer, &mut feed, &prefix, &mark).copy_all(first)?;
-            if !self.standby {
+            // One write of a client would end all further imports.
+            if !self.standby && report.left_out == 0 {
                 // A client may have read a value at the source that was written after its listing.
                 restore::persist(|| feed.doubt_dates_since(began_unix_ms))?;
                 restore::persist(|| feed.promote())?;
@@ -179,7 +180,12 @@ impl Options {
         let report = import().context("the bucket takes no writes until this is run again")?;
         let state = if self.standby { ". The bucket is read-only until an import without --standby" } else { "" };
         cluster.report(report, format_args!("Imported {report}{state}"))?;
-        ensure!(report.left_out == 0, "left out {}, as said above", counted(report.left_out, "object"));
+        ensure!(
+            report.left_out == 0,
+            "left out {}, so the bucket stays read-only. Run this again, or go on without them: `oncekv mirror {prefix} --to {} --promote`",
+            counted(report.left_out, "object"),
+            cluster.endpoints()[0]
+        );
         Ok(())
     }
 }

@@ -106,7 +106,8 @@ impl<'a> Rounds<'a> {
         let stage = async |object: Object| {
             let (key, mut done) = (object.key.clone(), Done::default());
             let left_out = transfer.stage(feed, object, &mut done).await.err().map(anyhow::Error::downcast::<LeftOut>);
-            let left_out = left_out.transpose().map_err(|error| error.context(format!("stopped at {:?}", key.name())));
+            let left_out =
+                left_out.transpose().map_err(|error| error.context(format!("can't import {:?}", key.name())));
             anyhow::Ok((key, done, left_out?))
         };
         let first = objects.next();

@@ -16,7 +16,7 @@ use oncekv_api::encode;
 use oncekv_s3::elsewhere::Signer;
 use rustls::{ClientConfig, RootCertStore};
 use serde::{Deserialize, de::DeserializeOwned};
-use std::{env, error::Error, fs, time::Duration};
+use std::{env, error::Error, fs, sync::atomic::AtomicBool, time::Duration};
 
 /// For an answer's head, a page of a listing, and each chunk of a value.
 const SILENCE: Duration = Duration::from_secs(120);
@@ -54,6 +54,8 @@ pub struct Source {
     /// The store's scheme and host, and the bucket.
     pub url: String,
     signer: Signer,
+    /// It has answered a request for tags, or has none at all.
+    pub has_shown_tags: AtomicBool,
 }
 
 fn variable(name: &str) -> Option<String> {
@@ -118,6 +120,7 @@ impl Source {
             client: Client::builder(TokioExecutor::new()).build(connector.enable_http1().wrap_connector(tcp)),
             url: format!("{scheme}://{host}/{}", encode(bucket)),
             signer: Signer { key_id, secret, session_token: variable("AWS_SESSION_TOKEN"), region },
+            has_shown_tags: false.into(),
         })
     }
 

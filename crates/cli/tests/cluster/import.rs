@@ -183,7 +183,7 @@ fn a_repeat_adds_what_is_new_and_gives_up_nothing_without_overwrite() {
         "<Tagging><TagSet><Tag><Key>a</Key><Value>1</Value></Tag></TagSet></Tagging>",
     );
     import("--verify").fails_with("left out 3 objects");
-    assert_eq!(shown(&target), second);
+    assert_eq!((shown(&target), is_locked(&target)), (second, true));
     import("--verify --overwrite").text();
     assert_eq!((shown(&target), is_locked(&target)), (shown(&source), false));
 }
@@ -266,6 +266,22 @@ fn an_object_that_fails_its_check_is_left_out_with_all_its_versions() {
     assert_eq!(["versions", "without_md5", "new_etags"].map(|it| &report[it]), [1, 1, 1]);
     assert_eq!(import(&target, &url(&source), "--no-md5").json()["without_md5"], 6);
     assert_eq!(shown(&target)[3..], shown(&source)[3..]);
+}
+
+#[test]
+fn a_source_that_hides_its_tags_is_not_taken_for_one_that_has_none() {
+    let [source, target] = sites();
+    make_bucket(&source);
+    put(&source, "a", "1");
+    let relay = Relay::to(source.node(1).s3_port());
+    let answer_tags = |status| {
+        relay.set(move |line| if line.contains("tagging") { Verdict::Answer(status, json!({})) } else { Verdict::Pass })
+    };
+    answer_tags(403);
+    import(&target, &relay.url, "").fails_with("for its tags");
+    answer_tags(501);
+    import(&target, &relay.url, "").text();
+    assert_eq!(shown(&target), shown(&source));
 }
 
 #[test]
