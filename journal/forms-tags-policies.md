@@ -50,3 +50,17 @@ Medians in ms, on three nodes of a build for development, on a busy machine, fro
 | 8 KiB | 3.8 | 3.2 | 9.2 | 2.1 | 1.9 |
 | 2 MiB | 24 | 22 | 14 | 8.6 | 4.5 |
 | 64 MiB | 478 | 488 | 20 | 153 | 122 |
+
+## s3-tests, read again
+
+A second selection of 102 passed 59, on one node with credentials and `storage.encrypted`. Each failure's error was read.
+
+| Failures | Cause |
+|---|---|
+| 1 | `CreateBucket` still refused other regions. It now takes any, though the test also wants that region back |
+| 23 | A policy other than anonymous gets, which is refused |
+| 9 | ACLs, `GetBucketPolicyStatus`, `PutPublicAccessBlock` or buckets' tags, which get 501 |
+| 5 | An unsigned form, or a redirect to an unsigned listing |
+| 2 | They need a second user |
+| 2 | They expect a bucket without encryption |
+| 1 | A `HEAD` with `x-amz-server-side-encryption` gets 501, not 400 |

@@ -16,3 +16,11 @@ Checking a token begins with the usual look-up of its key. So revocation needed 
 - **Shares go by all of a token's prefixes together.** By the first alone, every user with a common folder that sorts first would have been one tenant.
 
 A token can't be revoked by itself. That would take a stored list, which is what this design avoids.
+
+## In the random checks
+
+The simulator once missed a token whose requests were not tied to its key. Only a write that is admitted before the revocation and ends after its 204 shows that, and a token seldom had one.
+Now the key and its token each begin a slow upload as the revocation begins, through HTTP, S3 or a form. The same mistake, `token-outlives-its-key`, then failed 2 of the 23 seeds with front ends among the first 200.
+
+`oncekv-faults` drew no tokens, forms or tags. A token that was looked up in a stale copy of the keys now gives 32 wrong answers in one run of `secure`.
+A lost change of tags got past the first attempt, which gave tags a few steps of the one S3 client. With a client of their own, it gives 64.
