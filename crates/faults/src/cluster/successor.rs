@@ -88,6 +88,8 @@ impl Cluster {
         ensure!(!(self.is_written_off(node) && self.is_written_off(namesake)), "both folders were written off");
         self.nodes[node].may_be_retired = self.log(namesake)?.contains("the node is running");
         self.lose_witness(namesake);
+        // The next has the same paths, and `init` erases no drive that the folder still counts on.
+        files::empty(&self.data(namesake))?;
         self.network.stop_serving(namesake);
         self.nodes.pop();
         self.nodes[node].may_exit = None;
