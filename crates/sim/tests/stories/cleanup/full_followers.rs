@@ -68,15 +68,16 @@ fn a_leader_that_commits_nothing_serves_only_the_keys_that_it_is_sure_of() {
     });
 }
 
+fn put_until_refused(cluster: &mut oncekv_sim::Cluster, folder: &str) -> usize {
+    (0..).take_while(|number| cluster.put(1, &format!("front-{folder}/{number}"), 60_000).is_ok()).count()
+}
+
 #[test]
 fn a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold() {
     let mut shape = Shape { sizes: vec![1, 4, 4], ..Shape::tiny() };
     (shape.settings.storage.capacity_bytes, shape.settings.range_max_bytes) = (8 << 20, 1 << 30);
     (shape.settings.suspend_after, shape.settings.repair_after) = (secs(50), secs(3600));
     tell(shape, |cluster| {
-        let put_until_refused = |cluster: &mut oncekv_sim::Cluster, folder: &str| {
-            (0..).take_while(|number| cluster.put(1, &format!("front-{folder}/{number}"), 60_000).is_ok()).count()
-        };
         assert!(put_until_refused(cluster, "a") > 20);
         (0..20).for_each(|number| _ = cluster.delete(1, &format!("front-a/{number}")).unwrap());
         cluster.sleep(secs(5));
@@ -98,6 +99,33 @@ fn a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold() {
         cluster.sleep(secs(3));
         cluster.eventually("not refilled", oncekv_sim::Cluster::verify);
         // It may be just full, which is not healthy.
+        (0..5).for_each(|number| _ = cluster.delete(1, &format!("front-b/{number}")).unwrap());
+    });
+}
+
+/// An open bug: see `journal/bugs/node-s-room-is-spent-twice-as-it-begins-to-lag.md`.
+#[test]
+#[should_panic(expected = "not caught up")]
+fn a_nearly_full_node_that_begins_to_lag_is_sent_no_more_than_it_can_hold() {
+    let mut shape = Shape { sizes: vec![1, 4, 4], ..Shape::tiny() };
+    (shape.settings.storage.capacity_bytes, shape.settings.range_max_bytes) = (8 << 20, 1 << 30);
+    (shape.settings.suspend_after, shape.settings.repair_after) = (secs(50), secs(3600));
+    tell(shape, |cluster| {
+        assert!(put_until_refused(cluster, "a") > 40);
+        (0..40).for_each(|number| _ = cluster.delete(1, &format!("front-a/{number}")).unwrap());
+        cluster.sleep(secs(5));
+        cluster.script.orders = Some(Vec::new());
+        crate::elect(cluster, "other", 1);
+        let range = crate::route(cluster, &oncekv_types::Key::user("other").unwrap()).range.id;
+        cluster.script.censor = Some(Box::new(move |_, to, message| {
+            let Message::Group(message) = message else { return false };
+            to == 0 && message.range == range && matches!(message.body, oncekv_wire::Body::Append { .. })
+        }));
+        put_until_refused(cluster, "b");
+        cluster.sleep(secs(3));
+        put_until_refused(cluster, "c");
+        (cluster.script.censor, cluster.script.orders) = (None, None);
+        cluster.eventually("not caught up", oncekv_sim::Cluster::verify);
         (0..5).for_each(|number| _ = cluster.delete(1, &format!("front-b/{number}")).unwrap());
     });
 }
