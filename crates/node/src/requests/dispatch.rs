@@ -17,7 +17,7 @@ use futures_util::{
     future::{BoxFuture, ready},
 };
 use oncekv_service::{KnownCopies, Request, Response};
-use oncekv_types::{BatchOutcome, ByteRange, CutRequest, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Span};
+use oncekv_types::{BatchOutcome, CutRequest, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Span};
 use oncekv_wire::{Op, Refusal};
 use std::time::Duration;
 
@@ -93,24 +93,32 @@ impl Services {
             Request::DeleteSpan(delete) => {
                 spans::forward(&self.cx, &self.router, delete, taken, caller.expect("a delete has one")).boxed()
             }
-            Request::GetWithin { key, room_bytes, range }
-                if key.selector().is_none() && self.router.reads_here(&key) =>
+            Request::Get { ref key, value: false } | Request::GetWithin { ref key, .. }
+                if key.selector().is_none() && self.router.reads_here(key) =>
             {
-                self.get_here(key, room_bytes, range).boxed()
+                self.get_here(key.clone(), request).boxed()
             }
             other => async move { self.dispatch(&other, None).await }.boxed(),
         }
     }
 
     /// As the router would have it, but with no call to this very node, and no second task.
-    async fn get_here(&self, key: Key, room_bytes: u32, range: Option<ByteRange>) -> Served<Response> {
+    async fn get_here(&self, key: Key, request: Request) -> Served<Response> {
         let (own, deadline) = self.cx.env(|env| (env.id, env.now.moment + FIND_WITHIN));
-        match reads::get(self.sources(), own, key.clone(), Some(room_bytes), range).await {
+        match self.get(own, &request).await {
             Err(Fail::Lost | Fail::Refused(Refusal::Elsewhere(_))) => {}
             served => return served,
         }
-        let op = || Ok(Op::Client(Request::GetWithin { key: key.clone(), room_bytes, range }));
-        response(Box::pin(self.router.call_leader(&key, deadline, op)).await?.1)
+        response(Box::pin(self.router.call_leader(&key, deadline, || Ok(Op::Client(request.clone())))).await?.1)
+    }
+
+    fn get(&self, caller: NodeId, request: &Request) -> impl Future<Output = Served<Response>> {
+        let (key, room_bytes, range) = match request {
+            Request::Get { key, value } => (key, value.then_some(u32::MAX), None),
+            Request::GetWithin { key, room_bytes, range } => (key, Some(*room_bytes), *range),
+            other => unreachable!("{other:?} is no get"),
+        };
+        reads::get(self.sources(), caller, key.clone(), room_bytes, range)
     }
 
     /// For any request but a write. It is from a client, unless a node has sent it here to be served.
@@ -141,14 +149,9 @@ impl Services {
                 let ask = move |request| self.call_replica(key, Who::Reader, request);
                 self.hot.get(key.clone(), request.clone(), ask).boxed()
             }
-            Request::Get { key, value } => hop.at(
-                Server::Replica(key.client_key(), Who::Reader),
-                reads::get(self.sources(), caller, key.clone(), value.then_some(u32::MAX), None),
-            ),
-            Request::GetWithin { key, room_bytes, range } => hop.at(
-                Server::Replica(key.client_key(), Who::Reader),
-                reads::get(self.sources(), caller, key.clone(), Some(*room_bytes), *range),
-            ),
+            Request::Get { key, .. } | Request::GetWithin { key, .. } => {
+                hop.at(Server::Replica(key.client_key(), Who::Reader), self.get(caller, request))
+            }
             Request::Receipt { key, idempotency_key } => {
                 hop.at(reader_of(key), reads::receipt(cx, key.clone(), idempotency_key.clone()))
             }
