@@ -182,7 +182,11 @@ impl<'a> Census<'a> {
         let at_risk = missing > 0 || (self.voters_wanted == REPLICAS && descriptor.voters().any(is_vital));
         let row = |node| of(node).map(|replica| &self.rows[replica.row]);
         let can_sync = |node| row(node).is_some_and(|row| row.status.up && !row.node.metrics.disk.stalled);
-        let takes_puts = descriptor.voters().filter_map(row).all(Row::takes_puts) && descriptor.has_quorum(can_sync);
+        // Puts go on without a voter that lacks a drive, if the others make a majority.
+        let lacks_drive = |row: &Row| row.status.metrics.disk.lacks_drive();
+        let others_suffice = descriptor.has_quorum(|node| row(node).is_some_and(|it| it.status.up && !lacks_drive(it)));
+        let mut limiting = descriptor.voters().filter_map(row).filter(|it| !(others_suffice && lacks_drive(it)));
+        let takes_puts = limiting.all(Row::takes_puts) && descriptor.has_quorum(can_sync);
         if self.has_zones && needs_one_zone(descriptor, |node| row(node).map(|row| &row.status.zone)) {
             *self.status.ranges_in_too_few_zones.get_or_insert(0) += 1;
         }

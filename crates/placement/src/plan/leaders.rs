@@ -38,8 +38,11 @@ impl Planner<'_> {
         let is_as_reachable = node.broken_links() <= self.node(self.leader).broken_links();
         // Its copies need all of its disk, and no client should wait for that.
         let is_current = node.behind.count == 0 || node.pace.has_caught_up() || self.must_leave();
+        // It would refuse puts that the others take without it.
+        let has_room = !(node.metrics.disk.lacks_drive() && node.metrics.disk.refuses_puts());
         node.recovered
             && is_current
+            && has_room
             && !node.pace.is_slow()
             && !node.is_flapping
             && node.is_fit(self.now, self.settings)

@@ -19,6 +19,13 @@ fn cold(nodes: usize, repair_after: Duration) -> Shape {
     shape
 }
 
+fn cold_behind_tiny_flash(repair_after: Duration) -> Shape {
+    let mut shape = cold(3, repair_after);
+    shape.settings.storage = Shape::tiny().settings.storage;
+    (shape.settings.storage.cold.sweep_above_percent, shape.settings.storage.cold.sweep_to_percent) = (0, 0);
+    shape
+}
+
 fn live_bytes(cluster: &Cluster, node: usize) -> u64 {
     cluster.drives(node).iter().map(|drive| drive.live_bytes).sum()
 }
@@ -112,10 +119,7 @@ fn while_a_drive_is_away_only_its_own_node_may_stop_and_its_return_copies_nothin
 
 #[test]
 fn puts_go_on_while_a_former_leaders_drive_is_away_and_its_flash_is_full() {
-    let mut shape = cold(3, secs(600));
-    shape.settings.storage = Shape::tiny().settings.storage;
-    (shape.settings.storage.cold.sweep_above_percent, shape.settings.storage.cold.sweep_to_percent) = (0, 0);
-    tell(shape, |cluster| {
+    tell(cold_behind_tiny_flash(secs(600)), |cluster| {
         put_cold_values(cluster, KEYS);
         let [leader, other, _] = members(cluster, &Load::key(0));
         unmount(cluster, leader);
@@ -124,13 +128,39 @@ fn puts_go_on_while_a_former_leaders_drive_is_away_and_its_flash_is_full() {
 }
 
 #[test]
+fn puts_go_on_beside_a_full_node_whose_empty_drive_is_away_and_the_status_says_so() {
+    let mut shape = cold_behind_tiny_flash(secs(600));
+    (shape.settings.range_max_bytes, shape.settings.placement) = (512 << 10, Shape::tiny().settings.placement);
+    tell(shape, |cluster| {
+        let [leader, other, _] = members(cluster, &Load::key(0));
+        unmount(cluster, leader);
+        for number in 0..600 {
+            version(cluster.put(other, &Load::key(number * 7 % 600), 20_000));
+            cluster.sleep(ms(50));
+        }
+        assert!(cluster.metrics(leader).disk.full);
+        assert_eq!(cluster.status(other).unwrap().ranges_refusing_puts, 0);
+    });
+}
+
+#[test]
+fn the_status_says_that_puts_are_refused_once_two_nodes_whose_drives_are_away_are_full() {
+    tell(cold_behind_tiny_flash(secs(600)), |cluster| {
+        let [leader, second, third] = members(cluster, &Load::key(0));
+        [second, third].into_iter().for_each(|node| unmount(cluster, node));
+        let refusal = (0..300).find_map(|number| cluster.put(leader, &Load::key(number), 20_000).err());
+        assert_eq!(refusal, Some(Error::NoSpace));
+        cluster.sleep(secs(5));
+        let status = cluster.status(leader).unwrap();
+        assert_eq!(status.ranges_refusing_puts, status.ranges);
+    });
+}
+
+#[test]
 fn puts_go_on_though_the_loss_of_a_drive_has_left_one_node_full() {
     // In the first, the lost values fit on what is left, and later ones don't.
     for (keys, place) in [(KEYS, 0), (KEYS, 1), (700, 0)] {
-        let mut shape = cold(3, secs(5));
-        shape.settings.storage = Shape::tiny().settings.storage;
-        (shape.settings.storage.cold.sweep_above_percent, shape.settings.storage.cold.sweep_to_percent) = (0, 0);
-        tell(shape, |cluster| {
+        tell(cold_behind_tiny_flash(secs(5)), |cluster| {
             put_cold_values(cluster, keys);
             let lacking = members(cluster, &Load::key(0))[place];
             unmount(cluster, lacking);

@@ -525,12 +525,15 @@ impl Store {
         self.space.used_bytes() + self.cold.drives.live_bytes(&self.space.cold)
     }
 
-    /// How much new puts may take.
+    /// How much new puts may take. A drive that is away takes none of them.
     pub fn spare_bytes(&self) -> u64 {
         // A node that copies the keys gets a blob for each, so sharing must not let them outgrow its disk.
         let borrowed_bytes = self.health.borrowed_bytes() + self.ledger.total().borrowed_bytes;
-        let room_bytes = self.put_room_bytes() + self.drive_spare_bytes() as i64;
-        let spare = (room_bytes.max(0) as u64).saturating_sub(borrowed_bytes);
+        let with_flash = |drives_bytes: u64| (self.put_room_bytes() + drives_bytes as i64).max(0) as u64;
+        let mut spare = with_flash(self.drive_spare_bytes()).saturating_sub(borrowed_bytes);
+        if self.lacks_drive() {
+            spare = spare.min(with_flash(self.reachable_spare_bytes()));
+        }
         if self.checkpoints.has_failed() || self.room_in_index() == Room::Never {
             0
         } else if self.waiters.has_waited_long(self.now, &self.settings) && !self.is_making_room() {

@@ -108,17 +108,21 @@ impl Store {
         drives.usable_bytes(&self.settings.cold).saturating_sub(drives.live_bytes(&self.space.cold))
     }
 
+    /// The same, without the drives that are away.
+    pub(super) fn reachable_spare_bytes(&self) -> u64 {
+        match self.cold.drives.are_starting(self.now) {
+            true => self.drive_spare_bytes(),
+            false => self.cold.drives.room(&self.space.cold, &self.settings.cold).spare_bytes.max(0) as u64,
+        }
+    }
+
     /// What the flash can be rid of in a while, by moving blobs to drives.
     pub(super) fn movable_bytes(&self) -> u64 {
-        let (drives, totals) = (&self.cold.drives, self.space.totals());
-        if drives.is_empty() {
+        if self.cold.drives.is_empty() {
             return 0;
         }
-        let spare_bytes = match drives.are_starting(self.now) {
-            true => self.drive_spare_bytes(),
-            false => drives.room(&self.space.cold, &self.settings.cold).spare_bytes.max(0) as u64,
-        };
-        spare_bytes.min((totals.live - totals.stuck) as u64)
+        let totals = self.space.totals();
+        self.reachable_spare_bytes().min((totals.live - totals.stuck) as u64)
     }
 
     pub(super) fn is_moving_to_drives(&self) -> bool {
