@@ -231,12 +231,21 @@ fn a_backup_learns_of_a_new_copy_through_a_node_that_alone_is_cut_off_from_the_s
             cluster.set_cut(member, reader, Some(Cut::Drop));
         }
         cluster.sleep(secs(10));
-        let seals =
-            |cluster: &mut Cluster| cluster.http_bytes(reader, Request::get("/v1/copy/seals?prefix=a")).unwrap();
+        // It reaches only one other node, which takes over the ranges that it is a member of.
+        let (routes, other) = (cluster.routes(outside[1]), cluster.id(outside[1]));
+        let is_in_reach = |name: &String| {
+            let span = Span::prefix(Key::user(name).unwrap());
+            routes.iter().filter(|route| route.range.span.overlaps(&span)).all(|route| route.leader == Some(other))
+        };
+        let mut unused = (0..40).map(|number| Load::key(number) + "a");
+        let prefix = unused.find(is_in_reach).expect("it leads some range");
+        let path = format!("/v1/copy/seals?prefix={prefix}");
+        let seals = |cluster: &mut Cluster| cluster.http_bytes(reader, Request::get(&path)).unwrap();
         assert_eq!(cluster.http(reader, None, Request::get("/v1/rules"), "").0, 503);
         let before = seals(cluster);
         assert_eq!(seals(cluster), before);
-        let lock = cluster.http(members[0], None, Request::put("/v1/copy?prefix=a"), r#"{"source": "backups"}"#);
+        let lock = Request::put(format!("/v1/copy?prefix={prefix}"));
+        let lock = cluster.http(members[0], None, lock, r#"{"source": "backups"}"#);
         assert_eq!(lock.0, 204);
         assert_ne!(seals(cluster), before, "a cut amid the copy's install would count");
         cluster.stop_servers();
