@@ -4,7 +4,7 @@
 //! stored. Before a tail is folded, its patches are also made one by one, by plain copying, and both ways must agree.
 
 use crate::{ExpandedBase, base_of, decode, delta, passes_check, step::Step};
-use oncekv_types::{Edit, Form, Item, Value, checksum_after_parts};
+use oncekv_types::{Edit, Form, Item, Value};
 use std::collections::VecDeque;
 
 /// A value, as the pieces that it is made of. The old ones are of its formed value, and keep their order.
@@ -18,7 +18,7 @@ impl<'a> Pieces<'a> {
     pub fn of(item: &'a Item) -> Option<Self> {
         let (formed, runs) = (item.formed_fingerprint(), item.patches());
         let formed_bytes = formed.size_bytes;
-        if checksum_after_parts(formed.checksum, &runs) != item.fingerprint.checksum {
+        if runs.iter().fold(formed, |so_far, run| so_far.after_append(run)).checksum != item.fingerprint.checksum {
             return None;
         }
         let mut value = Self { pieces: [Step::Old(0..formed_bytes as usize)].into(), size_bytes: formed_bytes.into() };

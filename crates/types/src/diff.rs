@@ -76,11 +76,8 @@ fn agreement_within(old: &[u8], new: &[u8], old_reach: usize, new_reach: usize) 
         let least_skipped = best.map_or(usize::MAX, |(removed, added)| removed + added);
         let Some(window) = new[in_new..].first_chunk().filter(|_| in_new < least_skipped) else { break };
         let in_old = starts[hash(window) & mask] as usize;
-        if old.get(in_old..).and_then(<[u8]>::first_chunk) == Some(window)
-            && let Some(shared) = new[in_new..].first_chunk::<LEAST_SHARED>()
-            && old[in_old..].first_chunk() == Some(shared)
-            && in_old + in_new < least_skipped
-        {
+        let shared = new.get(in_new..in_new + LEAST_SHARED);
+        if shared.is_some() && old.get(in_old..in_old + LEAST_SHARED) == shared && in_old + in_new < least_skipped {
             best = Some((in_old, in_new));
         }
     }

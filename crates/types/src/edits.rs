@@ -3,11 +3,10 @@
 //! A *patch* is a run of edits. Each is a line `OFFSET REMOVED ADDED`, in decimal bytes, and then `ADDED` raw bytes.
 //! Offsets are in the old value, ascend, and don't overlap. The offset `end` is the old value's length.
 
-use crate::{Attributes, Fingerprint, Item, MAX_VALUE_BYTES, Patches, Value, Version, checksum_after_parts, format};
+use crate::{Attributes, Fingerprint, Item, MAX_VALUE_BYTES, Patches, Value, Version, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
-use std::{fmt::Display, io::Write as _};
 
 /// No [`Tail`] is longer. One is let grow this far while appends queue for its key, since only a round's last can fold it.
 pub const MAX_TAIL_BYTES: usize = 32 << 10;
@@ -33,9 +32,8 @@ impl<'a> Edit<'a> {
 
     /// Adds it to a patch.
     pub fn write(&self, patch: &mut Vec<u8>) {
-        let offset: &dyn Display = self.offset.as_ref().map_or(&"end", |offset| offset);
-        patch.reserve(MAX_LINE_BYTES + self.added.len());
-        writeln!(patch, "{offset} {} {}", self.removed_bytes, self.added.len()).expect("a vector grows");
+        let offset = self.offset.map_or("end".into(), |offset| offset.to_string());
+        patch.extend_from_slice(format!("{offset} {} {}\n", self.removed_bytes, self.added.len()).as_bytes());
         patch.extend_from_slice(self.added);
     }
 
@@ -272,7 +270,7 @@ impl Item {
     }
 
     fn checksum_with(&self, patch: &[u8]) -> u64 {
-        checksum_after_parts(self.fingerprint.checksum, &[patch, b"\n"])
+        self.fingerprint.after_append(patch).after_append(b"\n").checksum
     }
 
     /// Without its tail: the value that its form and its blobs give.

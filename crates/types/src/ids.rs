@@ -259,3 +259,18 @@ pub struct AsOf {
     #[n(1)]
     pub index: LogIndex,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_has_only_the_spelling_that_it_is_printed_in() {
+        for text in ["v0.0", "va0.1f", "vffffffffffffffff.10"] {
+            assert_eq!(text.parse::<Unique>().unwrap().to_string(), text);
+        }
+        for text in ["v00.1", "v1.01", "vA.1", "v+1.1", "v.1", "v1.", "1.1", "v1.1.1", "v1.10000000000000000"] {
+            assert_eq!(text.parse::<Unique>(), Err(BadVersion), "{text}");
+        }
+    }
+}

@@ -36,13 +36,8 @@ pub fn hash_bytes(seed: u64, bytes: &[u8]) -> u64 {
 
 /// The [`checksum`] of earlier bytes, which had this one, and then these. That of no bytes is 0.
 pub fn checksum_after(earlier: u64, bytes: &[u8]) -> u64 {
-    wide_checksum(earlier, bytes).unwrap_or_else(|| checksum_after_parts(earlier, &[bytes]))
-}
-
-/// The same for several short parts. To begin a checksum costs more than such a part does.
-pub fn checksum_after_parts(earlier: u64, parts: &[&[u8]]) -> u64 {
     // This CRC ends by inverting its state.
-    checksum_from(!earlier, parts)
+    wide_checksum(earlier, bytes).unwrap_or_else(|| checksum_from(!earlier, &[bytes]))
 }
 
 /// A value's length and checksum, taken where it entered the cluster.
