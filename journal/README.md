@@ -155,6 +155,7 @@ These record runs. [Performance](../docs/internals/benchmarks.md) and [Sizing](.
 | [Checking the promises](promise-check.md) | Two checks of release 0.3.0 from outside, with their own clients and checkers, and what earlier checks found |
 | [CPU](cpu.md) | What each stage of a request costs, what lowered that, and what is still over its budget |
 | [Wake-ups](wake-ups.md) | Reads share their calls, an idle loop delivers its own effects, and requests gather only if asked to |
+| [Small saves](small-saves.md) | What is left of their cost, and why the goals are missed. Many gets spread over connections |
 | [Rooflines](rooflines.md) | Our code bounds the goals flat out, and wake-ups those at part load. Why an edit had become dearer |
 | [What a value's bytes cost](cost-of-bytes.md) | Each change's gain for large values, with TLS and S3, and what is left |
 | [The guided build](guided-build.md) | What a profile gains for each load |

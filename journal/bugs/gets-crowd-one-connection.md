@@ -1,0 +1,9 @@
+# One client's gets all waited for one thread of each node
+
+**Found by** the benchmarks, before any release: 119,000 gets of 8 KiB a second, where release 0.6.0 took 142,000.
+
+**Cause.** A shared connection took calls until 2 MiB were open, and a get counted as 4 KiB. So up to 512 gets went on one connection, which a node serves on one thread.
+
+**Fix.** A call with no body counts as 32 KiB. See [the figures](../small-saves.md#the-slower-gets-and-edits).
+
+**Test.** `bench/compare.py get`. It shows only on a machine with cores to spare.
