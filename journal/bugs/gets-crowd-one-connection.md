@@ -6,4 +6,4 @@
 
 **Fix.** A call with no body counts as 32 KiB. See [the figures](../small-saves.md#the-slower-gets-and-edits).
 
-**Test.** `bench/compare.py get`. It shows only on a machine with cores to spare.
+**Test.** `many_gets_spread_over_connections_while_as_many_small_puts_share_one`.

@@ -147,3 +147,15 @@ async fn small_puts_go_on_while_large_ones_are_held_up() {
         () = small => {}
     }
 }
+
+#[tokio::test]
+async fn many_gets_spread_over_connections_while_as_many_small_puts_share_one() {
+    let node = Node::start(Kind::Current).await;
+    let client = builder(&node.address).build().unwrap();
+    put_at_once(&client, 200).await;
+    put_at_once(&client, 200).await;
+    assert_eq!(node.upgrades.load(Relaxed), 1);
+    let get = |_| client.call_json::<serde_json::Value>(http::Method::GET, "/v1/thing", None::<&()>);
+    join_all((0..200).map(get)).await.into_iter().for_each(|answer| drop(answer.unwrap()));
+    assert!(node.upgrades.load(Relaxed) > 1);
+}
