@@ -114,6 +114,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
 | [Where the time goes](where-the-time-goes.md) | The main job on 120 machines of eight cores, beside its limits. The machines mostly wait |
 | [Twelve machines](twelve-machines.md) | The same at a tenth, after shared connections, saves as edits and quicker failover. The loop is the limit |
+| [The target, on 120 machines](full-fleet.md) | It holds 400,000 saves a second beside a lost machine. A sudden load can leave some clients minutes behind |
 | [The scheduler](scheduler.md) | What is refused in an overload, who goes next, how bulk work is paced, and a hand-over at a stall |
 | [Large beside small](large-beside-small.md) | A burst of large values is spaced, and written in pieces ahead of its entries |
 | [Rations](rations.md) | How an import or large values are kept out of the disks' queues |
