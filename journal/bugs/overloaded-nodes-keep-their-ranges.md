@@ -8,7 +8,7 @@ For over a minute five nodes each stored 75 to 180 MB/s, where the median one st
 A second run, on 48 machines at 230,000 a second, stuck in another way. After a minute the three founders still had two thirds of the bytes, in 99 ranges, and one of them was copying 80 of its replicas anew. They got a few orders to move in each ten seconds, and 25 of 32 clients were seconds behind.
 
 **Cause.** Traced only in part. An overload makes its own saves dearer: a member lags, so [no new base gets deltas](../damaged-bases.md), and clients send values where they had sent edits. The ranges grow meanwhile, and their copies compete with those writes.
-In the second run most copies went to the founder that had fallen behind. By the code, placement moves no range for balance while a member lags and is recovering (`is_ailing`). Why the first run's ranges didn't split is not known.
+By the code, placement moves no range for balance while a member lags and is recovering (`is_ailing`). Why the first run's ranges didn't split is not known.
 Receipts and the pause after futile splits were suspected, but only a purge's receipts stop a split, and that pause is at most 64 s.
 
 **Not tried.** Having a move take the lagging member's place; holding back an overloaded range's writes until its copy is done.
