@@ -10,6 +10,7 @@ A second run, on 48 machines at 230,000 a second, stuck in another way. After a 
 **Cause.** Traced only in part. An overload makes its own saves dearer: a member lags, so [no new base gets deltas](../damaged-bases.md), and clients send values where they had sent edits. The ranges grow meanwhile, and their copies compete with those writes.
 By the code, placement moves no range for balance while a member lags and is recovering (`is_ailing`). Why the first run's ranges didn't split is not known.
 Receipts and the pause after futile splits were suspected, but only a purge's receipts stop a split, and that pause is at most 64 s.
+The best lead is a move that never ends, since a range can't split meanwhile. `hopeless_learner` gives up only a move for balance, and only at twice a swamped node's limit for a split, which was about 110 MB/s here.
 
 **Not tried.** Having a move take the lagging member's place; holding back an overloaded range's writes until its copy is done.
 
