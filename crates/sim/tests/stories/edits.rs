@@ -223,3 +223,17 @@ fn an_edit_that_removes_all_that_did_not_compress_keeps_no_blob_of_it() {
         assert!(left == whole[..60_000] && item.stored_bytes() < 1000, "{item:?}");
     });
 }
+
+/// It would join the tail, for which nobody reads the value. So only the version tells the two bases apart.
+#[test]
+fn a_save_as_edits_is_not_applied_to_a_later_value_of_its_base_s_size() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        let [base, later] = [(); 2].map(|()| Draft::put(cluster, leader, 40_000));
+        cluster.sleep(secs(1));
+        let attributes = read(cluster, leader).0.attributes;
+        let (save, _) = cluster.save_as_patch("k", (base.version, &base.text), Some(attributes), 100);
+        assert_eq!(cluster.call(leader, Request::Write(save)), Err(Error::NeedsValue));
+        assert_eq!(read(cluster, leader).1, later.text);
+    });
+}
