@@ -101,9 +101,20 @@ fn a_value_keeps_a_name_though_it_has_returned_to_an_earlier_one_before_its_last
     }
 }
 
-/// That one's record replaces its own, and leads to a name that the survivor has.
 #[test]
 fn a_value_keeps_a_name_though_another_has_since_made_the_same_move() {
+    repeat_a_move(false);
+}
+
+/// An open bug: see `journal/bugs/another-value-s-move-replaces-the-record.md`.
+#[test]
+#[should_panic(expected = "the value has no name")]
+fn a_value_whose_move_was_repeated_keeps_a_name_though_its_old_one_is_taken() {
+    repeat_a_move(true);
+}
+
+/// The second value's record replaces the first one's, and leads to a name that the survivor has.
+fn repeat_a_move(takes_old_name: bool) {
     tell_on_ranges(3, false, |cluster| {
         let ([leader, other, behind], value) = (members(cluster, "front-z"), value_of(cluster, &name(0)));
         let (first, between) = (&*name(0), "front-20-between");
@@ -112,11 +123,14 @@ fn a_value_keeps_a_name_though_another_has_since_made_the_same_move() {
         for names in [[first, between, "front-z"], [&name(1), first, between]] {
             names.windows(2).for_each(|it| rename(cluster, it[0], it[1]));
         }
+        if takes_old_name {
+            version(cluster.put(leader, first, 100));
+        }
         cluster.hold_back(behind, &[key("front-z")]);
         cluster.sleep(secs(5));
         cluster.start(behind);
-        lose(cluster, [leader, other]);
-        assert!([first, "front-z"].map(|name| value_of(cluster, name)).contains(&value));
+        assert!(lose(cluster, [leader, other]).contains(&key("front-z")));
+        assert!([first, "front-z"].map(|name| value_of(cluster, name)).contains(&value), "the value has no name");
     });
 }
 
