@@ -80,6 +80,27 @@ So a source whose cores are saturated lost 13%, where the aim was under 10%. The
 With no rule the aim is still missed, by a little. Under `history` the mirror doesn't keep up with that rate, so the loss says little. Nothing has been tuned or profiled.
 A longer round would skip more saves of busy keys, at the cost of lag. No larger or distant site has been measured.
 
+### Since our clients send saves as edits
+
+Those figures are of whole saves, whose deltas travel as they are stored. An edited value is rebuilt at the source, made into a delta, and made into a tail again at the target.
+One run at dfaa8a9a had one node and one core for each site, on a very busy machine, with no link-time optimization. The load asked for 3,000 autosaves a second.
+
+| | Saves a second | The source's core | Rows staged a second | The target's core | Lag |
+|---|---|---|---|---|---|
+| Alone | 3,000 | 87% | | | |
+| Mirrored | 1,900 | Full | 1,000 | 92% | From 3 to 7 s, in 10 s |
+
+So the source lost about a third, and a row cost the target about three times what a save cost the source. Coding was a third of either node's time, and expanding bases the largest part of that: 9% at the source, and 12% at the target.
+The target's loop took 42%, with no function over 3%. Under `history` no save is skipped, so a target with the source's cores can't keep up with its top rate.
+
+| Option | Verdict |
+|---|---|
+| Expand a row's base once at the source, for twice, and twice at the target, for three times | Done, and not timed. By that profile it is worth about 4% at each |
+| Longer rounds | They skip saves only of keys that are saved several times a second |
+| Send the tail | It would spare both sides nearly all coding. But it has text that edits have removed, which no reader may get |
+
+The goal of a tenth is missed, and no local change reaches it.
+
 ## What the tests still lack
 
 | Where | Gap |
