@@ -83,6 +83,8 @@ A scan of 17 ranges took 16 round trips: one to find the leaders, one to open, t
 - **Stretches are asked side by side.** Nobody knows their sizes, so each gets four times an equal share of the page. With twice, 16 ranges took 6 to 9 round trips. One that had more is asked again, and one that doesn't fit is dropped.
   To ask each for a whole page would read up to 32 pages for one. A later page asks ahead only once its first stretch has ended, so a long scan pays nearly nothing.
 - **A first try leaves out the round that finds the leaders,** if the routes name them all and each has been timed before. A wrong guess costs one hold, which lapses as ever.
+- **A scan that stops at its limit takes up to 7.** It gives a cursor only if an entry is left, and looks for that with a later page, which first reaches a majority. To save that, a page would have to say
+  whether it knows of another entry. That changes a message, and is not built.
 - **Not built:** reading beside the confirmation would save one more. But a part shows a committed batch only once it is confirmed.
 
 ## What is left

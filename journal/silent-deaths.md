@@ -74,7 +74,16 @@ Threads cost a third of a node's CPU. A helper process that kept the memory aliv
 | A successor that has just returned, or has a backlog, is chosen last. One with a commit to apply does that at once, and doesn't wait to be asked again | 298 in one stop, and under 100 in five | `can-stop` counts a follower that is up to 1.5 s behind. Once the stopping node has gone, each commit waits for that one |
 | Also, a stop lasts 3 s beside a peer that has just restarted | 623, for two saves outside the stops | Not traced; probably placement's own hand-over to a returning node. This was left out, since every stop took 4 s |
 
-The next step is for `can-stop` and placement's hand-overs to wait until a returning node is level.
+**Waiting until a returning node is level** was then tried, and is left out. Its leaders reported it as lagging wherever it was over 0.4 s behind, until it had kept up in all their ranges for a second.
+
+| Busy cores | Slowest save, ms | Saves over 200 ms |
+|---|---|---|
+| The trial as it is, without that | 81 | 0 |
+| `rest=0.6 mib_s=7`, without; two runs | 750; 619 | 112; 69 |
+| The same, with it | 245; 228 | 1; 2 |
+
+But placement goes by that list for much else. Two stories then failed: a refill's estimates, and the saves beside a node that gains only a fifth on them. Neither was traced.
+The next step is a field of its own in the report, which only `can-stop` heeds.
 
 ## Flapping
 
