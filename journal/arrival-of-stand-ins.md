@@ -38,3 +38,5 @@ The load of `bench/trial.py lost-machine`, on six cores of a busy machine. One r
 | With the first two changes | 308 | 355 | 550 | 64 |
 
 All of those 355 came in the two seconds in which the node halved nine of its ranges, which led to the third change. No other second had a p99 over 130 ms.
+
+The one run with all three changes had slower cores, and **missed the goal**. Its p99 was 86 ms before the loss, 356 with two voters, and 246 during the arrival, which no longer stood out. Ranges had three voters after 68 s.

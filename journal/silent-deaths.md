@@ -82,8 +82,8 @@ Threads cost a third of a node's CPU. A helper process that kept the memory aliv
 | `rest=0.6 mib_s=7`, without; two runs | 750; 619 | 112; 69 |
 | The same, with it | 245; 228 | 1; 2 |
 
-But placement goes by that list for much else. Two stories then failed: a refill's estimates, and the saves beside a node that gains only a fifth on them. Neither was traced.
-The next step is a field of its own in the report, which only `can-stop` heeds.
+It was built only together with [no patience for a late disk](unsynced-commits.md#no-patience-for-a-disk-that-is-known-to-be-late), and 2 of 892 stories failed. Both also fail with that change alone, so this one may be sound.
+A first form, which reported the node in all ranges until it was level in all, made 97 of 332 estimates of a refill wrong, against 55 for this. Placement goes by that list for much else.
 
 ## Flapping
 

@@ -40,7 +40,18 @@ Put p99 in ms, with six nodes on four cores. The first row is from an earlier fo
 | The same | 11 | 16 | 11 |
 | Quiet | 6 | 8 | 8 |
 
-So the goal of 1.25 times is just missed. Such a save takes the 2 ms of patience and a round trip longer than others. To drop the patience once a disk is known to be late would save most of that, and was not tried.
+So the goal of 1.25 times is just missed. Such a save takes the 2 ms of patience and a round trip longer than others. To drop the patience once a disk is known to be late would save most of that.
+
+## No patience for a disk that is known to be late
+
+Tried, and left out. A leader whose disk had been 2 ms late every time for 10 ms stopped waiting, until it was in time once. In the simulator that took the 2 ms off each save.
+
+| Put p99 on busy cores, ms; two runs | No fault | One drive syncs in 25 ms | Every drive stalls |
+|---|---|---|---|
+| Without it | 24; 23 | 28; 25 | 20; 21 |
+| With it | 25; 24 | 26; 25 | 20; 19 |
+
+That is within the noise. And two stories with capped disks failed with it, which were not traced: `writes_do_not_wait_for_a_node_that_gains_only_a_fifth_on_them`, and the estimates of a refill on saturated disks.
 
 ## What else had to give
 
