@@ -3,7 +3,7 @@
 ## The problem
 
 With the guided build, our client's autosave took 0.59 of release 0.6.0's CPU (goal: 0.35), and a put of 8 KiB 0.73 (0.55). Three nodes took 50,000 and 73,000 a second (80,000 and 90,000).
-One client's gets had fallen from 142,000 a second to 119,000. **The gets are fixed. Every other goal is still missed,** and this entry says by what.
+One client's gets had fallen from 142,000 a second to 119,000. **The guided build's gets are back at 0.6.0's rate, but the plain build's are not, and the goals are still missed.** This entry says by what.
 
 The profiles have call graphs. They are of a build with frame pointers and no link-time optimization across crates, on six cores of a very busy Xeon that has no counters of cycles. Trust their shares, and not their µs.
 *Quiet* figures are of the guided build of `d9dba9e0`, on 32 EPYC cores, with 512 calls at a time. Each is **one run of 2 s**, and one build's runs differ by a tenth.
@@ -70,8 +70,12 @@ The last four are shares of one profile each. **Together they don't show in the 
 All of one client's gets went on the first connection to each node, and a node serves a connection on one thread. That stopped at about 41,000 gets a second, with loops 54% busy. Sixteen threads in the client changed nothing.
 Puts gain nothing from more connections, since the loops are full first: 68,000 a second at 133 µs, for 73,600 at 125. So only calls with no body spread sooner.
 
+In the release's own figures, three runs each beside 0.6.0's 146,000 gets a second, the guided build takes 147,000 and **the plain one 127,000**. What holds the plain one there is not traced.
+Its gets took 79 µs, where those of the earlier run took 65 on another VM, so more connections may cost it more than the trial showed.
+
 Edits are held by the loops too. They ran at 55,000 to 63,000 a second, with loops 84 to 92% busy, whatever the connections and the client's threads.
-That is above autosaves, as their cost would have it. The figure of 33,000 was a quarter below its run's autosaves, on a VM whose host was busy, so it may have been chance.
+That is above autosaves, as their cost would have it. The figure of 33,000 was a quarter below its run's autosaves, on a VM whose host was busy, so it was probably chance.
+In the release's figures, 0.6.0 and the plain build both take 44,000, and the guided one 53,000.
 
 ## What failed
 
