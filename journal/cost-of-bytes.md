@@ -50,6 +50,16 @@ for 80 to 86% where moving hurt, and 95 to 100% where it helped. The new rule wa
 One caller got 573 saves a second for 0.6.0's 604 on the EPYC, in one run. On the Xeon, by turns, it got 207 to 214 for 203, and 196 with these changes off.
 Under 1,000 callers and then values of up to 16 MB, the largest node peaked at 369 MiB, and at 445 in 0.6.0.
 
+## Gets that only ask
+
+A profile of gets showed the router at work, though no value crossed a link. Clients keep hot values, and ask with `If-None-Match` whether those are current. That reads only the key's
+metadata, and it went through a call from the node to itself, as did a `HEAD`. It now takes the way of other gets.
+
+On four busy cores that took gets of 150 KB to 0.91 and 0.92 of their CPU, where the same build twice read 0.99. Gets of 8 KiB didn't change. On the EPYC the guided build went from 0.88 of 0.6.0's
+to 0.83, with other changes. We first let the nodes' own reads of whole values take that way too. But the router gives a stuck read up sooner, and a story depended on that.
+
+Nothing else in the profiles of gets, puts and TLS was both local and over 2%. With TLS our copies take a tenth, but most of that is the first write to cold memory, which someone must make.
+
 ## What failed, or was left
 
 | Idea | Result |

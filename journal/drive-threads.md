@@ -63,12 +63,32 @@ A read that has taken 0.25 s, or up to 1 s for a scan's page, makes the same req
 Under callgrind, the drives' functions take about 900 of the 408,000 instructions that three nodes spend on a put of 8 KiB (`bench/counts.py put --functions 400`, at 26952ad0).
 That commit as a whole took 1.08 times the CPU of release 0.6.0 for a put (90% interval 1.03 to 1.13), and 1.03 for a get (0.95 to 1.09), by `bench/rig.py`. The counts put most of that in replication and links.
 
+## Two misses, traced
+
+**Autosaves beside moves** once had 0.85 of flash alone's rate, and twice its p99. We had guessed that edits read their bases back from drives, and then that the tiny flash's checkpoints cost too much.
+These are single runs of 6 s on an otherwise idle VM, each on a fresh cluster.
+
+| | Thousands a second | p99, ms | Checkpoints a second |
+|---|---|---|---|
+| Drives, beside moves | 16.7, 15.9 | 20, 20 | 14, 13 |
+| A large flash alone, beside the same overwrites | 18.5, 13.9 | 18, 22 | Under 1 |
+| The same two, at three times the size | 13.3; 9.2 | 25; 37 | 6; 0 |
+| With no overwrites: drives; the tiny flash alone; the large one | 22.4; 21.8; 15.8 | 14; 15; 18 | 12; 11; 0 |
+| Drives, beside moves, with a journal of 16 MiB and not 2 | 12.4 | 25 | 12 |
+| With 32 MiB dead before a checkpoint, and not 5 | 16.5 | 19 | 14 |
+| With both, and more room for the index | 22.5 | 15 | 6 |
+
+Neither guess held. The drives read at most 10 MB, their functions have under 1% of the loops' samples, and the rate doesn't follow the checkpoints. Fresh clusters of one kind differ by a third, and
+the rate mostly follows the batches that a second allows. Six pairs gave 0.85 to 1.46 of the rate, and at most 1.19 times the p99. So we changed nothing, and the trial can't tell 0.9 from 1.
+
+**A lost drive's repair** is bound by the peers' seeks. Their eight arms are 85 to 100% busy, and give 140 to 150 MB/s, where a seek for each value allows about 160. The arms had looked half idle,
+since the mean counted the repairing node's, which only write. The first 0.6 to 1.1 s pass before the node has seen the new label and begun a round. That is a tenth of the trial, and nothing for a real drive,
+so we left it. Five runs gave 116 to 136 MB/s. Peers read two bytes for each that they lend, which costs about a tenth of the arm's time.
+
 ## What is left
 
-- Autosaves beside moves had 0.97 and 1.05 times the rate of flash alone while clients sent them whole. One quiet run with edits gave 0.85, and twice the p99. We guessed that a hurry moves the blobs
-  of open drafts, which edits then read back. But on a busy machine the drives read the same 26 MB with edits and without, and the rates were 0.90 and 1.13. So it is not traced, and may be noise.
-- The repair of a lost drive gave 112 to 121 MB/s, where it had given 129 and 132. That is under a second of nine, with the arms half idle. No control ran beside it.
-- An earlier build's import once took 95 MB/s a drive, and 471 MiB. Its arms sought nearly twice as often, perhaps for a follower's catch-up.
+- An import took 68, 87 and 98 MB/s a drive in three runs of six, and 128 to 146 in the others. In the last two slow ones the arms sought half as often again, and a node took 420 to 440 MiB, perhaps for
+  a follower's catch-up. In the first they were idle half the time. That has not been traced.
 - A lost drive's values are a quarter of each peer's, so its repair seeks for nearly every value. Eight peer drives then allow about 180 MB/s. Beside saves it also keeps to the budget for copies, which gave about 60.
 - After an import, each step holds a few keys of every range. Reading ahead pays only while a range's part of a step is a MiB or so. On full-size drives that part is one value,
   and a scan then gets a seek for each, on all drives at once. Steps of a sweep hold neighbouring keys at any size.

@@ -8,6 +8,7 @@ A profile lets the compiler inline and lay out all of them.
 ## The choice
 
 `cargo xtask guided` builds with counters, runs 17 loads with and without TLS, and builds again. That took 6.5 minutes on 32 cores, beside another build.
+All of `cargo xtask dist` took 8.5, and its archive and wheel each ran a cluster.
 The counters' files have a format for each LLVM. An older `llvm-profdata` that came first on the path failed with `unsupported instrumentation profile format version`, and only after the training.
 
 ## What it gains
