@@ -9,7 +9,7 @@
 | Delete the rare cases | Rejected. Fault tests and the model of two sites judge by them |
 | Split each topic in two | Chosen. The users' page has the task, the reference and the rule that is always safe. Its twin in `docs/internals/` has the exact rule, mostly word for word |
 
-The users' pages came to 27,300 words, with four additions: zones, key layout, what S3 lacks, and a checklist for a security review. The whole of `docs/` did not shrink, since a twin repeats a little of its page.
+The users' pages came to 28,400 words, with a page for `import` and four additions: zones, key layout, what S3 lacks, and a checklist for a security review. The whole of `docs/` did not shrink, since a twin repeats a little of its page.
 
 **Checks.** A script listed each number and each name in code type that the old pages had and the new ones lacked. It found about ten lost facts, which went back in, and comparing with `--help` found an option and three variables that no page had. Following the pages on six real processes with TLS showed two faults: `status` gave no way to see a node's zone, and a node whose flash is replaced fills up and refuses puts unless its drives are erased soon. The first got a column, and the second a sentence.
 
