@@ -91,8 +91,8 @@ async fn send(client: &Client, exchange: Exchange, key: &str, life: &Cell<Life>)
     let was_revoked = life.get() == Life::Revoked;
     let answer = client.send(exchange).await;
     match answer.status {
-        _ if answer.is_passing() => {}
         200 | 204 | 404 => assert!(!was_revoked, "revoked key: after its 204, a request for {key} got {answer:?}"),
+        _ if answer.is_passing() => {}
         401 | 403 => assert!(life.get() != Life::Valid, "new key: a request for {key} got {answer:?}"),
         _ => panic!("wrong answer: a request for {key} got {answer:?}"),
     }
