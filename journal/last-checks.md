@@ -1,3 +1,91 @@
+# The last checks of 0.7.0
+
+The machine's load was four to twelve times its cores throughout, and these checks had six of them. The commits below are in order: `dfaa8a9a`, `d669d53a`, `7b4e4217`. **None is the release's last.**
+
+| Check | Commit | Result |
+|---|---|---|
+| 6,300 new seeds from 9000000, of the 50,000 that were planned | `dfaa8a9a` (4,950), `7b4e4217` (1,350) | Four failed |
+| A soak of an hour, with drives | `dfaa8a9a`, `d669d53a` | **None had lasted an hour** when this was written |
+| The round's 363 cases that need no earlier release, but for `viral-document-fills-three-links` | `dfaa8a9a`, then `d669d53a` | Of the 355 on the first, 330 passed, and 6 more when run again. Of 7 that judge latency, 4 passed. None lost data, but the two that must |
+| 354 controls. Not those of the 8 that judge latency, nor of `listing-behind-deleted-keys-never-answers` | `dfaa8a9a` | 336 passed |
+| The four that need 0.1.0, 0.2.0 or the last release, with their controls | `dfaa8a9a` | All passed |
+
+## Seeds
+
+A seed took about 2.5 core-seconds there, even when fully optimised with assertions, and the profile is flat. So 50,000 need some 35 core-hours. A run of two sites was allowed 15 minutes or more, and none hung.
+
+| Seed | Check | Outcome |
+|---|---|---|
+| 9001924 | `not verified` | [Open](bugs/node-s-room-is-spent-twice-as-it-begins-to-lag.md) |
+| 9002461 | `not verified` | [Open](bugs/full-node-cannot-catch-up-on-moves.md) |
+| 9006051 | `no room` | Open. An empty node with a drive was being filled from a full cluster, and had no room for a checkpoint after 3 s. Not traced further |
+| 9006208 | `expired late` | Open. One node's clock had jumped, and each node then lost its flash in turn. A value got a date 12.7 hours ahead, and so outlived its rule's 4 s. Why the two right clocks did not prevail was not traced |
+
+The first two are of `dfaa8a9a`, and the others of `7b4e4217`. None lost data.
+
+## Soaks
+
+All had drives, TLS and wrong clocks. No record had a wrong answer.
+
+| Commit, seed | Lasted | How it ended |
+|---|---|---|
+| `dfaa8a9a`, 9001 | 15 minutes | One scan was answered after 10.8 s, just after all nodes had been killed. Its node was silent to a peer meanwhile, with no fault, and a round took 200 s in place of 60. We put it down to the machine |
+| `d669d53a`, 9002 | 15 minutes | The tool was wrong. A second namesake got the first one's folder, and `init` rightly refused to erase its drives. Fixed, at the second try |
+| The same | 5 minutes | No scan of 135 ranges succeeded for 90 s. It had two cores, at a load of 265, just as the machine ran out of memory. Nodes kept counting each other as down. Started again on six cores, those folders served that scan in 0.6 s, and passed `verify` |
+| The same | 17 minutes so far | It was still running, after 100,093 requests and 67 faults. The slowest answer took 8.9 s |
+
+## Cases
+
+| Why it failed | Cases |
+|---|---|
+| They [have no fix](limits.md) | `old-disk-with-old-witness`, `recover-on-forgotten-folder` |
+| The runner's temporary folder was closed to other users | `backup-folder-with-hidden-files`, which then passed |
+| The machine was too busy. They passed when run again | `batch-deletes-memory`, `dead-node-ends-deltas`, `full-node-drops-renamed-values`, `second-disk-of-one-host-stays-empty`, and at the third try `standby-skips-key-that-expires-meanwhile` |
+| Their set-up ran out of time, in the control too where that was run. No second run ended | `catch-up-after-moves-memory`, `deletion-denies-its-steps`, `receipts-keep-follower-behind`, `listing-behind-deleted-keys-never-answers` |
+| Saves were slow or failed, at a load of 200 to 400. They need two quiet cores each, so this shows nothing either way | `second-failure-stops-ranges`, `import-starves-other-saves`, `lost-zone-fills-the-others` |
+| **Twice, the second time at a load of about 100.** Not shown to be the machine | `folder-moves-at-once-memory`: 2 of 64 batches got 504, at 353 MiB. `emptying-versioned-bucket-stops-cluster`: 3 of another tenant's 146 puts got 429, and the slowest took 5.1 s. Its control failed too, at 3.2 s |
+
+These are outdated by a documented change:
+
+| Case | The change | What stands for it |
+|---|---|---|
+| `drill-doubles-versions` | `--overwrite` needs `--yes` | A copy passed. `a_drill_leaves_no_version_twice…` |
+| `expiry-after-recover-takes-last-copies`, `restore-after-recover-takes-last-copies` | A target diverges as a whole | `last_copies_outlast_an_expiry_and_a_restore_at_a_recovered_source` |
+| `mirror-ends-versioning-over-conflicts` | A copy refuses writes | `a_diverged_target_keeps_its_versioning_and_its_versions…` |
+| `version-destroyed-at-both-sites-stops-key`, and the control of `mirror-keeps-destroyed-versions` | The same | `a_version_that_is_destroyed_at_the_source_goes_at_the_target` |
+| `mirror-outage-drops-keys-of-longer-rule` | A copy expires nothing | `a_target_erases_nothing_by_a_rule_that_its_source_has_lengthened_meanwhile` |
+| `old-mirror-sets-rule-after-promote` | Rules go by another request | A copy passed. `a_rule_that_was_held_up_does_not_reach…` |
+| `reverse-mirror-removes-own-rules` | An owner's key copies rules | `the_first_site_keeps_its_rules_after_a_switch…` |
+| One row of `known-rows-of-copies` | Changes alone need `--standby` | `a_standby_loses_the_restored_null_version_beneath_a_drill_s…` |
+| `prefix-delete-step-not-one-point` | A step has 500 keys beside other clients, so one request may not end it | `a_step_deletes_the_keys_that_entered_the_log…`. A copy was cut short by a saturated disk |
+| `held-retry-of-boto3-applies-twice` | boto3's default is no longer five attempts | A copy passed |
+
+The failed controls are of those cases, but for three. Two are races of their own set-up: `given-up-range-hidden-by-later-route` found that a recovered range already had a second member, and
+`replaced-node-ends-its-successor` seems to be the race of [0.6.0's](#the-last-checks-of-060). The third is in the table.
+
+Seven cases need a node or a command of 0.4.0, and are retired. With 0.6.0 in its place they pass, and so do their controls. One needed `--standby`, as the changelog says.
+A new one restored tags and a policy, and wrote tags and text, through old and new nodes during an upgrade. Each was refused, or held.
+
+## Checks that had become weaker
+
+| Check | Now |
+|---|---|
+| A leader commits nothing that its disk lacks | That holds again for every path but [one](unsynced-commits.md), which asserts that the others' majority has the entry |
+| `false claim` | The node only says which drives a range's records point to. The simulator knows which are mounted |
+| A disaster's unreadable keys | Only those that a stand-in lacked at the loss may be deleted, and none that was stored since. It still asks the node what it lacked |
+| The attribute `sum` | Every put and save is held to the one that it was sent with |
+| A client's connections | At most four shared ones, and four plain ones. A ninth only if there was a probe |
+| Nodes that keep pausing | One pause can't make a node more patient, or the next failover would miss its 300 ms. A second story shows that the elections of the first two pauses cost a save at most that |
+| A trustee and late splits | The old story relied on luck: a commit in one range says nothing of a range that the crashed node has yet to learn of. A second has late splits, and commits in each |
+| A slow clock | The slow node leads in every round, from the put to the expiry |
+| A returning node | Its story passed without the rule, as a range calls a follower gaining at 1.25 times the writes. A second has the disks 82% busy: no put was late in four seeds, and 20 without the rule. At 84%, one seed in three was late with the rule too |
+
+| Planted bug | Caught by |
+|---|---|
+| `broken-call-counts-as-unsent` | Seed 10. A retry's receipt had hidden it, so the front ends now check that no call is begun twice |
+| `patched-put-keeps-attributes` | Seed 1 |
+| `patch-a-put-onto-any-base` | **No seed,** in 16 core-minutes. It needs a later value of the base's very size. `a_save_as_edits_is_not_applied_to_a_later_value_of_its_base_s_size` catches it |
+
 # The last checks of 0.6.0
 
 They were meant to run on the last change to the product. Each set of fixes brought new finds, so only the CI did. The commits below are in order: `3cdf9a2b`, `1773d9fe`, `ab7276d6`, `3bc06c6e`, `ace4b6b2`, `d4b4449b`, `ff3fd072`.
@@ -38,6 +126,7 @@ which may not be on record by then, and exits as the manual says. That happened 
 
 ## Leads that nobody has traced
 
+- Of 0.7.0: seeds 9006051 and 9006208, and the two cases that failed twice, [above](#the-last-checks-of-070).
 - Sites that had switched under 0.5.0 were upgraded three times, and each run failed in its own way. Once the target lacked a current value after a `--once`, whose exit was not checked. The log was lost, and it didn't recur.
 - A fuzzer of histories with restores left eight keys without a version at a mirror's target.
 - In some simulated runs a scan got `Unavailable` 40 s after a leader had stopped beside stalled followers.
