@@ -1,10 +1,10 @@
 # The last checks of 0.7.0
 
-The machine's load was four to twelve times its cores throughout, and these checks had six of them. The commits below are in order: `dfaa8a9a`, `d669d53a`, `7b4e4217`. **None is the release's last.**
+The machine's load was four to twelve times its cores throughout, and these checks had six of them. The commits below are in order: `dfaa8a9a`, `d669d53a`, `7b4e4217`, `a3bdc9ca`. **None is the release's last.**
 
 | Check | Commit | Result |
 |---|---|---|
-| 6,300 new seeds from 9000000, of the 50,000 that were planned | `dfaa8a9a` (4,950), `7b4e4217` (1,350) | Four failed |
+| 7,375 new seeds from 9000000, of the 50,000 that were planned | `dfaa8a9a` (4,950), `7b4e4217` (2,275), `a3bdc9ca` (150) | Five failed |
 | A soak of an hour, with drives | `dfaa8a9a`, `d669d53a` | **None had lasted an hour** when this was written |
 | The round's 363 cases that need no earlier release, but for `viral-document-fills-three-links` | `dfaa8a9a`, then `d669d53a` | Of the 355 on the first, 330 passed, and 6 more when run again. Of 7 that judge latency, 4 passed. None lost data, but the two that must |
 | 354 controls. Not those of the 8 that judge latency, nor of `listing-behind-deleted-keys-never-answers` | `dfaa8a9a` | 336 passed |
@@ -20,8 +20,9 @@ A seed took about 2.5 core-seconds there, even when fully optimised with asserti
 | 9002461 | `not verified` | [Open](bugs/full-node-cannot-catch-up-on-moves.md) |
 | 9006051 | `no room` | Open. An empty node with a drive was being filled from a full cluster, and had no room for a checkpoint after 3 s. Not traced further |
 | 9006208 | `expired late` | Open. One node's clock had jumped, and each node then lost its flash in turn. A value got a date 12.7 hours ahead, and so outlived its rule's 4 s. Why the two right clocks did not prevail was not traced |
+| 9007454 | `false claim` | Open. A reply called a replica sound 0.5 s after its node had found a drive away. It may have been made earlier and held for a sync, which the check tries to allow for. Not traced |
 
-The first two are of `dfaa8a9a`, and the others of `7b4e4217`. None lost data.
+The first two are of `dfaa8a9a`, the next two of `7b4e4217`, and the last of `a3bdc9ca`. None lost data.
 
 ## Soaks
 
@@ -126,7 +127,7 @@ which may not be on record by then, and exits as the manual says. That happened 
 
 ## Leads that nobody has traced
 
-- Of 0.7.0: seeds 9006051 and 9006208, and the two cases that failed twice, [above](#the-last-checks-of-070).
+- Of 0.7.0: seeds 9006051, 9006208 and 9007454, and the two cases that failed twice, [above](#the-last-checks-of-070).
 - Sites that had switched under 0.5.0 were upgraded three times, and each run failed in its own way. Once the target lacked a current value after a `--once`, whose exit was not checked. The log was lost, and it didn't recur.
 - A fuzzer of histories with restores left eight keys without a version at a mirror's target.
 - In some simulated runs a scan got `Unavailable` 40 s after a leader had stopped beside stalled followers.
