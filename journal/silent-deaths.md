@@ -89,3 +89,17 @@ A first form, which reported the node in all ranges until it was level in all, m
 
 Placement counts a report after a gap of 2.5 s, or from a new process, unless the last said that the stop was clean. One failure must not count, or every
 crashed node would stay idle for minutes. Shorter silences are left to the patience above.
+
+## On quiet cores
+
+`eddb0269`, built without LTO. The trials ran side by side, each on four to six cores of its own. Each run had one cut of a zone, and 12 s of pauses. Release 0.6.0 was not run beside them.
+
+| Trial, ms | Three runs | Goal | |
+|---|---|---|---|
+| A zone falls silent: the slowest save | 290; 267; 268 | 300 | Held. After one return a save took 923, untraced |
+| One node falls silent, five times | 152 to 255 | 300 | Held |
+| One is killed, six times | 63 to 177 | 50 | Missed. One save ended with its outcome unknown, untraced |
+| Put p99 with no fault, one slow drive, and stalling drives | 10, 10, 11; 9, 11, 11; 8, 11, 12 | 1.25 times | Held in one run |
+| Every process pauses: put p99; get p99 | 47 to 63; 19 to 55 | 51 to 55; 37 to 62 | Puts were over that in two runs. No election |
+| The slowest get beside a paused follower | 83; 43; 19 | 25 | Held in one run. The p99 was 5 to 8 |
+| A rolling restart: the slowest save | 522; 140; 206 | 100 | Missed |

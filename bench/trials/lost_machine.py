@@ -24,7 +24,8 @@ def main(control: bool = False, rate: int = 4000, text: str = str(ROOT / "docs")
         trace, report = site.dir / "autosaves.csv", site.dir / "autosaves.jsonl"
         words = (
             f"bench --keep --json --endpoint={site.url(1)} --client-zone=z1 --workload=autosave --text={text} "
-            f"--mean=12KB --load=800MB --sessions=8000 --steady=10TB --rate={rate} --duration={WARM_S + GOAL_S}s"
+            f"--mean=12KB --max=200KB --load=800MB --sessions=8000 --steady=10TB --rate={rate} "
+            f"--duration={WARM_S + GOAL_S}s"
         )
         with report.open("w") as out:
             bench = site.spawn(*site.on(CLIENTS), site.binary, *words.split(), f"--trace={trace}", stdout=out)
