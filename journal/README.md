@@ -54,6 +54,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The mirror](mirror.md) | Tickets from the target keep many workers in order, with no clock. **Mostly superseded** by the next |
 | [Copies](copies.md) | A mirror's target is locked, and installs its source's rows at a whole cut |
 | [Two sites in the simulator](two-sites-in-the-simulator.md) | Each folder is listed after each write, so a promoted copy needs no model |
+| [A model of two sites](model-of-two-sites.md) | Backups, restores and mirrors are tested together |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [The records of moves](records-of-moves.md) | How a node that is behind keeps a moved value, and a purge finds its old names |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
@@ -82,6 +83,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Retirement](retirement.md) | A committed entry bars a replaced folder once its successor is whole; what ranks could not do |
 | [Keys first](keys-first.md) | A stand-in restores a range's third vote before its values are copied |
 | [Silent deaths](silent-deaths.md) | A peer is probed only while it owes an answer. Followers replace a leader after 160 ms, unless it has often paused |
+| [The arrival of stand-ins](arrival-of-stand-ins.md) | Their nodes lead less. Spreading them over 15 s left ranges open to a second death for longer |
 | [Hedged reads](hedged-reads.md) | A get that a silent follower keeps waiting goes to the leader too |
 | [What an idle node sends](idle-nodes.md) | It pings a few empty nodes at a time, and closes links that it doesn't use |
 | [Vouching](vouching.md) | One command ends the wait for a machine that doesn't boot after a power cut |
@@ -134,6 +136,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [`AES256`](encryption.md) | A requirement of encrypted devices spreads as a format does |
 | [Forms, tags and public reads](forms-tags-policies.md) | A form becomes a put, a change of tags is a put under the same id, and a policy says one thing |
 | [Tokens](tokens.md) | A token's secret is an HMAC of its claims, so both APIs take it and nothing is stored |
+| [Import](import.md) | It is a copy whose source speaks S3, so a node needs nothing new |
 | [Usage and `top`](usage-and-top.md) | Usage is a scan, the busiest keys ride on reports, and placement judges a zone as one |
 | [S3](s3-on-s3s.md) | How much to leave to the `s3s` crate |
 | [Access keys](access-keys.md) | One table, copied to every node under a lease |

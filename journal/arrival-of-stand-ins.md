@@ -24,7 +24,7 @@ On twelve machines a node with a third more replicas also counts as burdened, an
 |---|---|
 | Pace the copy of keys by the loop's lateness | Not built. The ranges' writes stay, and those alone filled the core |
 | Add them as learners from 30 s on, so that they vote at 50 as before | Not built. A range with a learner neither splits nor hands over, and each slow reboot would cost copies |
-| **They come over 15 s** | Kept, under load only, and not once the repair is due. The last third vote comes that much later |
+| They come over 15 s | Built in `36d412df`, and [taken out again](#the-pace-cost-a-promise) |
 | **Each counts as half a leadership** | Kept. An order counts at once, so leaderships leave before the node is late |
 | **No range is halved for balance on a node with stand-ins** | Kept, under load only |
 
@@ -40,3 +40,8 @@ The load of `bench/trial.py lost-machine`, on six cores of a busy machine. One r
 All of those 355 came in the two seconds in which the node halved nine of its ranges, which led to the third change. No other second had a p99 over 130 ms.
 
 The one run with all three changes had slower cores, and **missed the goal**. Its p99 was 86 ms before the loss, 356 with two voters, and 246 during the arrival, which no longer stood out. Ranges had three voters after 68 s.
+
+## The pace cost a promise
+
+The record of features, seed 9303, killed a second node 66 s after the first. Stand-ins were still arriving, and 12 of 435 ranges stopped until a node returned. Ranges are meant to serve through that, so the pace is gone, and the other two changes stay.
+Those two alone have not been timed. The runs above, and [the one on 120 machines](full-fleet.md), had the pace.

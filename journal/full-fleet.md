@@ -35,7 +35,7 @@ The bytes are TCP's, plus 52 for each packet. Packets of up to 60 KB make that a
 
 **The limit.** In the last load a save took 920 µs of the nodes' machines, half of it in their tunnels and kernels, and 280 µs of a client's. The cores that were not stolen would allow 930,000 a second, and the clients' a million.
 
-**The goals.** The bytes between zones hold, in the last load. So does the p99 beside a machine's loss: 71 ms before it, 92 after, and 95 as the stand-ins came. All 133 of its ranges had a stand-in after 74 s. When each began to vote was not recorded, and the copying of old values, which begins after ten minutes, was not run.
+**The goals.** The bytes between zones hold, in the last load. So does the p99 beside a machine's loss: 71 ms before it, 92 after, and 95 as the stand-ins came. All 133 of its ranges had a stand-in after 74 s. That build spread their arrival over 15 s, which [the release does not](arrival-of-stand-ins.md#the-pace-cost-a-promise), so its p99 then may be higher. When each began to vote was not recorded, and the copying of old values, which begins after ten minutes, was not run.
 Whole saves come within 1% of 400,000, but with a backlog. **The 800,000, the p99 of 50 ms, and "no failed request" are missed.** So is the slowest save as the zone was lost: 1.2 s even for the 62 clients that kept up. Their p99 was 259 ms before the cut, and 157 during it.
 
 ## Why the last were last

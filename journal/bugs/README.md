@@ -237,11 +237,13 @@
 - [`recover` applied a put that had been refused, and didn't say so](recover-applies-a-refused-write.md)
 - [`recover` left a moved value with no name, though the survivor had retained it](recover-drops-a-retained-value-of-an-open-move.md)
 - [`recover` dropped a copy from before a split](recover-drops-copy-from-before-split.md)
+- [`recover` gave a moved value its old name, and then made it a kept version](recover-gives-a-value-back-below-its-marker.md)
 - [`recover` deleted keys whose values a survivor had](recover-gives-up-values-that-survive.md)
+- [`recover` lost a moved value unnamed, as it compared two ranges' stamps](recover-goes-by-another-range-s-stamp.md)
 - [`recover` gave up nodes that had answered it with an error](recover-guard-takes-errors-for-death.md)
 - [`recover` brought a revoked access key back, and didn't say that it might](recover-is-silent-on-revoked-keys.md)
 - [`recover` lost one of two values that had been moved to the same name](recover-leaves-two-values-for-one-name.md)
-- [`recover` named, but lost, a value that had returned to an earlier name (open)](recover-names-but-loses-a-value-that-returned-to-a-name.md)
+- [`recover` named, but lost, a value that had returned to an earlier name](recover-names-but-loses-a-value-that-returned-to-a-name.md)
 - [`recover` dropped keys that a survivor had, and named none](recover-names-too-few-keys.md)
 - [A rule that `recover` brought back deleted keys](recover-revives-a-rule.md)
 - [`recover` undid a rule that keeps history, and later saves kept no version](recover-undoes-a-history-rule.md)
@@ -392,6 +394,7 @@
 - [boto3 took answers with a control character for 500](boto3-cannot-read-control-characters.md)
 - [A keyed S3 call that its bucket had decided was judged anew](bucket-answers-were-not-kept.md)
 - [A bucket's deletion ended the uploads of its successor](bucket-deletion-ends-new-uploads.md)
+- [`CreateBucket` refused every region but `us-east-1`](bucket-in-another-region-is-refused.md)
 - [DeleteObjects in aws-chunked framing got 411](chunked-xml-gets-411.md)
 - [On slow links, a small upload's completion was answered after 13 s](completion-answers-late.md)
 - [A repeated completion revived a deleted object](completion-applies-twice.md)
@@ -402,6 +405,7 @@
 - [An empty bucket was called not empty](empty-bucket-is-called-not-empty.md)
 - [A version that was brought back twice got 404 under the ETag in between](etag-between-two-undeletes.md)
 - [An HTTP value's ETag claimed parts that it lacked](etag-claims-parts.md)
+- [An import that left objects out unlocked its bucket](failed-import-unlocks-its-bucket.md)
 - [A form could replace an object that it was not meant to](form-replaces-other-object.md)
 - [A mirror with a prefix's key removed the target's empty bucket](narrow-key-removes-a-bucket.md)
 - [s5cmd passed over an object that was written twice in a second](objects-dated-ahead.md)
@@ -422,6 +426,7 @@
 - [Four S3 answers were unlike Amazon's, or the manual's](s3-answers-unlike-amazons.md)
 - [`GetObjectAttributes` refused a list in several lines](s3-attributes-in-several-lines.md)
 - [S3's copy dropped the attributes that came through HTTP](s3-copy-drops-attributes.md)
+- [S3 gave no checksum of a put that our client had sent as edits](s3-gives-no-checksum-of-a-save-sent-as-edits.md)
 - [S3 ignored what a request said, and cut, garbled or emptied the object](s3-ignores-what-a-request-says.md)
 - [A page of an S3 listing was no one point in time](s3-page-is-no-one-point.md)
 - [S3 refused requests that ask for nothing, and one error had no message](s3-refused-requests-that-ask-for-nothing.md)
@@ -469,6 +474,7 @@
 - [A queued S3 attempt could outlive the caveat of lost receipts](late-attempt-outlives-caveat.md)
 - [A large put past its `Oncekv-Timeout` was answered after 7 s](late-large-put-is-retried.md)
 - [`recover` merged receipts into an index with no room for them](merged-receipts-ignore-room.md)
+- [A nearly full node that begins to lag is sent more than it can hold](node-s-room-is-spent-twice-as-it-begins-to-lag.md)
 - [`DeleteObjects` judged an entry by another's ETag](one-key-twice-in-a-batch-of-deletes.md)
 - [A first attempt that woke with its node applied after its own retry](overtaken-first-attempt-applies-again.md)
 - [Behind a proxy that repeats writes, a client could call an applied write not applied](proxy-repeats-a-refused-write.md)
@@ -533,6 +539,7 @@
 ## Batches and moves
 
 - [A prefix delete began after its client had given up, and took later saves](abandoned-prefix-delete.md)
+- [A node freed a moved value, as another's move had replaced its record](another-value-s-move-replaces-the-record.md)
 - [Batch deletes took gigabytes](batch-deletes-memory.md)
 - [A batch of values with thousands of attributes held up its leader](batch-of-many-attributes-stalls-leader.md)
 - [A batch of long keys could overrun the shortest journal](batch-overruns-short-journal.md)
@@ -683,6 +690,7 @@
 - [A node that lacked one copy of its identity exited on a full file system](full-disk-lost-identity-exits.md)
 - [Ranges refused reads when their leader died beside a node with a full journal](full-journal-beside-a-dead-leader.md)
 - [A node whose bases filled its memory lost a quarter of its processor time](full-memory-costs-a-quarter.md)
+- [A full node can't catch up on moves between ranges](full-node-cannot-catch-up-on-moves.md)
 - [A full node dropped values that had moved out of keys which were put again](full-node-drops-rotated-values.md)
 - [A full node gave up the originals of copies that it had missed, and `recover` lost them unnamed](full-node-trades-originals-for-copies.md)
 - [After a clean stop of all nodes, replicas compared every key](full-stop-compares-every-key.md)
@@ -702,6 +710,7 @@
 - [A node's own rewrites of long rows left no room for a checkpoint](own-rewrites-fill-the-index.md)
 - [Space that was given back was not taken back under load](punched-space-not-taken-back.md)
 - [Racing appends to a value that came in parts got 412, and a refused one applied when it was repeated](racing-edits-of-pieces-get-412.md)
+- [A node counted the room of a drive that was away](room-of-an-away-drive-counts.md)
 - [Rows took the room that an empty disk would need](rows-outgrow-an-empty-disk.md)
 - [One lost table of the index kept a full node down for good](salvage-finds-no-room.md)
 - [During a salvage no value moved to a drive, and puts failed](salvage-stops-moves-to-drives.md)
@@ -748,6 +757,7 @@
 - [A folder that was copied under a running node panicked at every start](folder-copied-while-running.md)
 - [Under overload, answers came at the last moment](forwarded-puts-queue-on-slow-link.md)
 - [A write that waited in a frozen node applied late, if the others worked on at an earlier time](frozen-ahead-of-the-others.md)
+- [One client's gets all waited for one thread of each node](gets-crowd-one-connection.md)
 - [One staged row could stop the restores of other prefixes for good](greatest-order-stops-other-prefixes-copies.md)
 - [One header ended every node](huge-time-ends-nodes.md)
 - [An idle cluster refused reads for lack of memory](idle-cluster-refuses-a-read.md)
@@ -764,6 +774,7 @@
 - [Lawful requests took a node to 2 GiB](memory-charged-by-the-wire.md)
 - [Several crowds at once took a node past 512 MiB](mixed-crowd-memory.md)
 - [One broken link stopped every wide scan, and the writes through its ends](one-broken-link.md)
+- [Overloaded nodes keep their ranges for minutes (open)](overloaded-nodes-keep-their-ranges.md)
 - [Beside a dead node, a replica with no room to catch up stopped its range (reads fixed, deletes open)](partial-copy-and-a-dead-node.md)
 - [A promotion called a copy whole, though `recover` had lost its plan](promotion-with-no-plan-claims-a-whole-copy.md)
 - [A listing made an object unwritable](range-ends-just-after-a-key.md)
@@ -799,6 +810,7 @@
 ## Single requests
 
 - [A delete ignored its body](delete-ignores-its-body.md)
+- [A first load left puts in doubt, with no fault](first-load-leaves-puts-in-doubt.md)
 - [A get said that a value was unreadable, just as its only holder restarted](get-beside-a-restart-says-unreadable.md)
 - [`get KEY /dev/stdout >> FILE` emptied the file](get-to-dev-stdout-empties-the-file.md)
 - [An edit whose caller was gone held up its key](gone-edit-voids-its-round.md)

@@ -98,8 +98,6 @@ pub struct Node {
     pub waiting: Sum,
     /// Those in which it is a learner, of either kind.
     pub learning: Sum,
-    /// While it is absent, the next stand-in for it comes no sooner.
-    pub next_stand_in_at: Moment,
     /// When a copy to it was last given up.
     pub turned_back: Option<Moment>,
     /// The ranges in which it has a vote and lags, or has lost its vote.

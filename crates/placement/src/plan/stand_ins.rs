@@ -1,7 +1,7 @@
 //! Gives a range its third vote back long before its third copy.
 //!
-//! A [stand-in](StandIn) copies only the keys, so all of an absent node's ranges get theirs within seconds. It is *filled* with the
-//! values once the repair is due, in its turn among the other copies. If the absent member is back before that has ended, it goes again.
+//! A [stand-in](StandIn) copies only the keys, so all of an absent node's ranges get theirs at once. It is *filled* with the values
+//! once the repair is due, in its turn among the other copies. If the absent member is back before that has ended, it goes again.
 //!
 //! None of this is needed for safety: a leader lets no member go that may have a value's second copy.
 
@@ -16,14 +16,7 @@ use crate::{
     range::Range,
 };
 use oncekv_service::Order;
-use oncekv_types::{Moment, NodeId, REPLICAS, RangeId, Role, StandIn};
-use std::time::Duration;
-
-/// Under load, an absent node's stand-ins come one after another over this time. All at once, their copies and their writes
-/// would overrun a busy node before it could hand over what it leads. See `journal/arrival-of-stand-ins.md`.
-const ARRIVE_OVER: Duration = Duration::from_secs(15);
-/// Turns that have passed since the last round of reports are made up for.
-const MADE_UP_FOR: Duration = Duration::from_secs(1);
+use oncekv_types::{NodeId, REPLICAS, RangeId, Role, StandIn};
 
 impl Planner<'_> {
     /// The member in whose place the range needs another voter.
@@ -59,10 +52,6 @@ impl Planner<'_> {
     pub(super) fn add_stand_ins(&mut self, exposed: Vec<(RangeId, Slot)>) {
         let mut vain = 0;
         for (id, absent) in exposed {
-            let is_paced = self.outlook.heavy && !self.node(absent).draining && !self.is_fill_due(self.range(id));
-            if is_paced && self.now < self.node(absent).next_stand_in_at {
-                continue;
-            }
             let is_new = |slot, _: &Node| !self.range(id).footprint.homes.contains(&slot);
             match self.best_target(self.range(id), Some(absent), Haste::Urgent, is_new) {
                 // It is small, and its members read it straight from their disks.
@@ -70,7 +59,6 @@ impl Planner<'_> {
                 Some(to) => {
                     let (generation, (node, born)) = (self.range(id).route.range.generation, self.newcomer(to));
                     self.order(Order::StandIn { range: id, generation, node, born });
-                    self.take_turn(id, absent);
                 }
                 None if vain == VAIN_SEARCHES => return,
                 None => {
@@ -82,14 +70,6 @@ impl Planner<'_> {
                 }
             }
         }
-    }
-
-    /// The range's part of [`ARRIVE_OVER`] goes half by the load of the node's ranges, and half by their number.
-    fn take_turn(&mut self, id: RangeId, absent: Slot) {
-        let (load, node) = (self.range(id).load, &mut self.atlas.nodes.all[absent]);
-        let part = load as f64 / node.holds.load.max(load).max(1) as f64 + 1.0 / node.holds.count.max(1) as f64;
-        let earliest = Moment(self.now.0.saturating_sub(MADE_UP_FOR));
-        node.next_stand_in_at = node.next_stand_in_at.max(earliest) + ARRIVE_OVER.mul_f64(part / 2.0);
     }
 
     /// A member's repair is due, or a second failure has left one copy within reach.

@@ -39,17 +39,15 @@ fn every_range_has_three_votes_long_before_three_copies_and_the_zone_shares_them
 }
 
 #[test]
-fn under_load_stand_ins_come_over_a_quarter_of_a_minute_and_their_nodes_lead_less() {
+fn under_load_stand_ins_come_at_once_and_their_nodes_lead_less() {
     let mut cluster = Layout { zones: 3, repair_after: Duration::from_secs(600), ..Layout::new(12, 240) }.build();
     cluster.traffic = Some(Traffic::uniform(20 * MIB));
     cluster.run(60);
-    let lost = cluster.nodes[&NodeId::of("n1")].replicas;
     cluster.stop(|info| info.name == "n1");
     cluster.run(50);
     cluster.suspend();
-    cluster.run(5);
-    assert!((lost / 5..lost / 2).contains(&cluster.costs.stand_ins), "{} of {lost}", cluster.costs.stand_ins);
-    cluster.run_until(15, has_three_votes);
+    cluster.run_until(8, has_three_votes);
+    cluster.run(10);
     let nodes = cluster.status().nodes;
     let leaders = |in_zone| nodes.iter().filter(move |it| it.up && (it.zone == "z1") == in_zone).map(|it| it.leaders);
     assert!(leaders(true).max() < leaders(false).min(), "{}", cluster.summary());
