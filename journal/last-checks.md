@@ -19,8 +19,8 @@ A seed took about 2.5 core-seconds there, even when fully optimised with asserti
 | 9001924 | `not verified` | [Open](bugs/node-s-room-is-spent-twice-as-it-begins-to-lag.md) |
 | 9002461 | `not verified` | [Open](bugs/full-node-cannot-catch-up-on-moves.md) |
 | 9006051 | `no room` | Open. An empty node with a drive was being filled from a full cluster, and had no room for a checkpoint after 3 s. Not traced further |
-| 9006208 | `expired late` | Open. One node's clock had jumped, and each node then lost its flash in turn. A value got a date 12.7 hours ahead, and so outlived its rule's 4 s. Why the two right clocks did not prevail was not traced |
-| 9007454 | `false claim` | Open. A reply called a replica sound 0.5 s after its node had found a drive away. It may have been made earlier and held for a sync, which the check tries to allow for. Not traced |
+| 9006208 | `expired late` | [Open](bugs/two-clocks-date-a-value-ahead.md). A leader that had just started knew only its own clock and a fast one, and took the later |
+| 9007454 | `false claim` | [The check was wrong](bugs/claim-check-missed-a-scan-s-hold.md). The reply was made before the drive went, and a scan held it up |
 
 The first two are of `dfaa8a9a`, the next two of `7b4e4217`, and the last of `a3bdc9ca`. None lost data.
 
@@ -127,7 +127,7 @@ which may not be on record by then, and exits as the manual says. That happened 
 
 ## Leads that nobody has traced
 
-- Of 0.7.0: seeds 9006051, 9006208 and 9007454, and the two cases that failed twice, [above](#the-last-checks-of-070).
+- Of 0.7.0: seed 9006051, and the two cases that failed twice, [above](#the-last-checks-of-070).
 - Sites that had switched under 0.5.0 were upgraded three times, and each run failed in its own way. Once the target lacked a current value after a `--once`, whose exit was not checked. The log was lost, and it didn't recur.
 - A fuzzer of histories with restores left eight keys without a version at a mirror's target.
 - In some simulated runs a scan got `Unavailable` 40 s after a leader had stopped beside stalled followers.

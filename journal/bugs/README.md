@@ -5,6 +5,7 @@
 ## The project's own checks
 
 - [`bench` reported no wrong answer with appends missing](bench-misses-lost-appends.md)
+- [The simulator took a reply that a scan had held up for a false claim](claim-check-missed-a-scan-s-hold.md)
 - [Four of 100,000 seeds failed](last-failing-seeds.md)
 - [A test of the mirror waited for ever](mirror-test-hangs.md)
 - [Simulated hosts never looked for a peer that had moved](simulated-hosts-missed-a-moved-peer.md)
@@ -460,6 +461,7 @@
 - [A predecessor's rank, or its uptime, had its successor written off](slow-clock-successor-written-off.md)
 - [Keys expired early after slow clocks were set right in a second stop](slow-clocks-set-right-in-a-second-stop.md)
 - [Given-up nodes whose clocks stood still served again](stopped-clocks.md)
+- [A leader that knew only two clocks dated a value by the fast one (open)](two-clocks-date-a-value-ahead.md)
 
 ## Retries
 
