@@ -5,7 +5,6 @@
 ## The project's own checks
 
 - [`bench` reported no wrong answer with appends missing](bench-misses-lost-appends.md)
-- [The simulator took a reply that a scan had held up for a false claim](claim-check-missed-a-scan-s-hold.md)
 - [Four of 100,000 seeds failed](last-failing-seeds.md)
 - [A test of the mirror waited for ever](mirror-test-hangs.md)
 - [Simulated hosts never looked for a peer that had moved](simulated-hosts-missed-a-moved-peer.md)
@@ -461,7 +460,7 @@
 - [A predecessor's rank, or its uptime, had its successor written off](slow-clock-successor-written-off.md)
 - [Keys expired early after slow clocks were set right in a second stop](slow-clocks-set-right-in-a-second-stop.md)
 - [Given-up nodes whose clocks stood still served again](stopped-clocks.md)
-- [A leader that knew only two clocks dated a value by the fast one (open)](two-clocks-date-a-value-ahead.md)
+- [A leader that knew only two clocks dated a value by the fast one](two-clocks-date-a-value-ahead.md)
 
 ## Retries
 
@@ -510,6 +509,7 @@
 ## Scans and changes
 
 - [A scan that had begun was refused behind new ones](begun-scan-refused-behind-new-ones.md)
+- [The simulator took a reply that a scan had held up for a false claim](claim-check-missed-a-scan-s-hold.md)
 - [In a crowd of scans, some lost their large values](crowded-scans-lose-large-values.md)
 - [A cursor's page was broken off on every retry, and never got 410](cursor-broken-off-for-ever.md)
 - [An open scan kept puts refused on a disk that was under half full](cursor-keeps-puts-refused.md)
