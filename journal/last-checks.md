@@ -4,8 +4,8 @@ The machine's load was four to twelve times its cores throughout, and these chec
 
 | Check | Commit | Result |
 |---|---|---|
-| 7,375 new seeds from 9000000, of the 50,000 that were planned | `dfaa8a9a` (4,950), `7b4e4217` (2,275), `a3bdc9ca` (150) | Five failed |
-| A soak of an hour, with drives | `dfaa8a9a`, `d669d53a` | **None had lasted an hour** when this was written |
+| 11,850 new seeds from 9000000, of the 50,000 that were planned | `dfaa8a9a` (4,950), `7b4e4217` (2,325), `a3bdc9ca` (4,575) | Five failed |
+| A soak of an hour, with drives | `dfaa8a9a`, `d669d53a` | **None lasted an hour.** The longest failed after 44 minutes |
 | The round's 363 cases that need no earlier release, but for `viral-document-fills-three-links` | `dfaa8a9a`, then `d669d53a` | Of the 355 on the first, 330 passed, and 6 more when run again. Of 7 that judge latency, 4 passed. None lost data, but the two that must |
 | 354 controls. Not those of the 8 that judge latency, nor of `listing-behind-deleted-keys-never-answers` | `dfaa8a9a` | 336 passed |
 | The four that need 0.1.0, 0.2.0 or the last release, with their controls | `dfaa8a9a` | All passed |
@@ -26,14 +26,28 @@ The first two are of `dfaa8a9a`, the next two of `7b4e4217`, and the last of `a3
 
 ## Soaks
 
-All had drives, TLS and wrong clocks. No record had a wrong answer.
+All had drives, TLS and wrong clocks. No record had a wrong value.
 
 | Commit, seed | Lasted | How it ended |
 |---|---|---|
 | `dfaa8a9a`, 9001 | 15 minutes | One scan was answered after 10.8 s, just after all nodes had been killed. Its node was silent to a peer meanwhile, with no fault, and a round took 200 s in place of 60. We put it down to the machine |
 | `d669d53a`, 9002 | 15 minutes | The tool was wrong. A second namesake got the first one's folder, and `init` rightly refused to erase its drives. Fixed, at the second try |
 | The same | 5 minutes | No scan of 135 ranges succeeded for 90 s. It had two cores, at a load of 265, just as the machine ran out of memory. Nodes kept counting each other as down. Started again on six cores, those folders served that scan in 0.6 s, and passed `verify` |
-| The same | 17 minutes so far | It was still running, after 100,093 requests and 67 faults. The slowest answer took 8.9 s |
+| The same | 44 minutes | **Open.** Two scans of changes got 410 for points that were a second old, just as a node came back on an old disk. The check knows no cause for that, and it was not traced |
+
+## Records and the model
+
+Someone who wrote none of the code extended these to drives, our clients and tokens. None found lost data or a wrong value.
+
+| Commit | Passed | The failures |
+|---|---|---|
+| `dfaa8a9a` | 18 of 21 | Two were the checker's. In the third a `vouch` timed out, probably by the checker's own limit, and one answer took 10.8 s |
+| `f5a2d43c` | 7 of 8 | [Stand-ins came too late](arrival-of-stand-ins.md#the-pace-cost-a-promise), seed 9303. Fixed |
+| `3670c7c1`, the record of features | 1 of 2 | **Open,** seed 372779. `status` twice said healthy while it showed a dead node with two or three replicas, and a wait of 2 s took 17.7 s. The record was not kept |
+
+Seed 9303 passed on `3670c7c1`, but drew other faults, so that doesn't show its fix.
+
+On the same commit and quiet cores, three of the cases below that had failed kept their promises, in one run each: `second-failure-stops-ranges`, `folder-moves-at-once-memory` and `emptying-versioned-bucket-stops-cluster`.
 
 ## Cases
 
@@ -127,7 +141,8 @@ which may not be on record by then, and exits as the manual says. That happened 
 
 ## Leads that nobody has traced
 
-- Of 0.7.0: seed 9006051, and the two cases that failed twice, [above](#the-last-checks-of-070).
+- Of 0.7.0: seeds 9006051 and 372779, and the soak's two 410s, [above](#the-last-checks-of-070).
+- Once, on a busy machine, both tests of an upgrade got 504s in the same second, in separate clusters, while nodes of 0.6.0 were stopping. A stall of the machine's disk would fit.
 - Sites that had switched under 0.5.0 were upgraded three times, and each run failed in its own way. Once the target lacked a current value after a `--once`, whose exit was not checked. The log was lost, and it didn't recur.
 - A fuzzer of histories with restores left eight keys without a version at a mirror's target.
 - In some simulated runs a scan got `Unavailable` 40 s after a leader had stopped beside stalled followers.
