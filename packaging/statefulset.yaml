@@ -31,7 +31,7 @@ spec:
           labelSelector: {matchLabels: *labels}
       initContainers:
         - name: init
-          image: &image oncekv:0.7.0
+          image: &image oncekv:0.8.0
           # For a new cluster, set this to a time soon after its first start. From then on, empty volumes found nothing.
           args: [init, --if-new-before, "2000-01-01T00:00:00Z"]
           env: &env

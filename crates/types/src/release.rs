@@ -19,7 +19,8 @@ impl Format {
     pub const OLDEST: Self = Self::SIXTH;
     pub const SIXTH: Self = Self(6);
     pub const SEVENTH: Self = Self(7);
-    pub const NEWEST: Self = Self::SEVENTH;
+    pub const EIGHTH: Self = Self(8);
+    pub const NEWEST: Self = Self::EIGHTH;
 }
 
 impl fmt::Display for Format {
