@@ -144,7 +144,7 @@ fn main() -> Result<()> {
         let synced = store.synced();
         while let Some((_, index, key, item)) = unapplied.pop_front_if(|(lsn, ..)| *lsn <= synced) {
             let (place, old) = (store.take_entry(RANGE, LogIndex(index)), store.view().item(&key)?);
-            store.put(&key, old.as_ref(), item, None, place);
+            store.put(&key, old.as_ref(), item, None, place).unwrap();
         }
         while unapplied.len() < UNAPPLIED {
             let value = &values[rand::random_range(..values.len())];

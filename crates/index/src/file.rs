@@ -2,6 +2,7 @@
 
 use super::{
     folder::unlink,
+    mark,
     parity::{Layout, PAGE_BYTES, PAGES_PER_BLOCK},
     records::Handle,
 };
@@ -148,6 +149,9 @@ impl TableFile {
     }
 
     fn loss(&self, image: &Image) -> DiskError {
+        if self.writable {
+            mark::set(&*self.files, &self.path.with_file_name(""), self.layout.table);
+        }
         let (path, pages) = (self.path.display(), image.lost.len());
         let damage = |cause| Damage { cause, table: Some(self.layout.table) };
         match image.refused {

@@ -12,6 +12,7 @@ mod filter;
 mod folder;
 mod janitor;
 mod manifest;
+mod mark;
 mod merge;
 mod pace;
 mod parity;
@@ -150,6 +151,7 @@ impl Index {
         cache_bytes: u64,
         merges: Option<Pool>,
     ) -> Result<(Self, mpsc::Receiver<Chore>), DiskError> {
+        mark::check(&*files, path)?;
         let (chores, inbox) = mpsc::channel();
         let folder = TableFolder::open(files, path, cache_bytes, true, chores.clone())?;
         let stack = Stack::open(&folder)?;

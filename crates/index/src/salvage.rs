@@ -11,6 +11,7 @@ use super::{
     cursor,
     folder::{self, TableFolder},
     manifest::{Label, Manifest},
+    mark,
     parity::Layout,
     records,
     snapshot::Run,
@@ -87,7 +88,8 @@ pub fn salvage(
     let table = folder.write(folder.next_age(), &mut rows, true, usize::MAX)?.map(|(table, _)| table);
     runs.insert(0, Run { tables: table.into_iter().collect(), floor: Bytes::new() });
     confirm()?;
-    manifest.write(&runs).map(drop)
+    manifest.write(&runs)?;
+    mark::clear(&*folder.files, path)
 }
 
 /// Follows one run after another in key order, and collects the spans where entries may be missing.

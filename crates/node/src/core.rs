@@ -344,11 +344,11 @@ impl Core {
         let Services { leader, inbox, feeds, .. } = &*self.services;
         // On a busy disk, whoever goes first gets the room. A node leads about a third of what it writes.
         if !self.wants_log() && env.rng.random_ratio(1, 3) {
-            leader.admit(replicas, env);
+            leader.admit(replicas, env)?;
         }
         inbox.with(|inbox| inbox.deliver(replicas, env))?;
         settle::settle_dirty(replicas, env)?;
-        leader.admit(replicas, env);
+        leader.admit(replicas, env)?;
         settle::settle_dirty(replicas, env)?;
         outrun::commit_due(replicas, env);
         replicas.take_notices().into_iter().for_each(|notice| self.on_notice(replicas, env, notice));

@@ -2,11 +2,13 @@
 //!
 //! Every change to a record goes through [`Items`], which keeps the list of live extents, the space
 //! accounts, the owners of shared blobs and the list of missing blobs in step with it.
+//!
+//! A change fails if a lookup does, and is then half made. So the store must be dropped, and the log has the change made again.
 
 use crate::{
     Result,
     checkpoint::Checkpoints,
-    disk::{DiskError, DriveNumber},
+    disk::DriveNumber,
     format::Table,
     garbage::Garbage,
     index::Index,
@@ -27,7 +29,7 @@ pub struct Items<'a> {
     pub space: &'a mut Space,
     pub garbage: &'a mut Garbage,
     pub health: &'a mut Health,
-    pub mender: Option<&'a mut Mender>,
+    pub mender: Option<&'a Mender>,
     /// The last one that is synced.
     pub batch: u64,
 }
@@ -67,8 +69,6 @@ pub struct Health {
     repairs_checkpoint: u64,
     /// The drives with a blob that has come to a key without being listed for repair, since the search for lost blobs last took these.
     pub passed_on: BTreeSet<DriveNumber>,
-    /// From a look for a blob's owners, whose caller can't fail.
-    fault: Option<DiskError>,
 }
 
 impl Health {
@@ -79,11 +79,6 @@ impl Health {
     /// See [`owners::borrowed_bytes`].
     pub fn borrowed_bytes(&self) -> u64 {
         self.borrowed_bytes
-    }
-
-    /// Call it before any job begins, so that no checkpoint has what rests on a failed lookup.
-    pub fn check(&self) -> Result<()> {
-        self.fault.clone().map_or(Ok(()), Err)
     }
 
     pub fn has_lone(&self) -> bool {
@@ -121,11 +116,18 @@ impl Health {
 
 impl Items<'_> {
     /// `place` is for the item's own blob. A blob that `old` has already stays where it is, unless it needs repair.
-    pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) {
+    pub fn put(
+        &mut self,
+        key: &Key,
+        old: Option<&Record>,
+        item: Item,
+        as_of: Option<AsOf>,
+        place: Place,
+    ) -> Result<()> {
         let kept = |blob| Some(old?.blobs().find(|&(other, _)| other == blob)?.1.clone());
         let base = item.blobs().nth(1).map(|base| kept(base).unwrap_or_default());
         let own = self.better(kept(item.blob()), place);
-        self.replace(key, old, Some(Record { item, as_of, own, base }));
+        self.replace(key, old, Some(Record { item, as_of, own, base }))
     }
 
     /// Gives the blobs of `taken` to another key, whose `item` has them under its own names. They stay where they are.
@@ -136,12 +138,13 @@ impl Items<'_> {
         old: Option<&Record>,
         item: Item,
         as_of: Option<AsOf>,
-    ) {
+    ) -> Result<()> {
         assert!(from != key && has_same_blobs(&item, taken), "{item:?} can't take {taken:?}");
-        self.clear(key, old);
-        let (own, base) = (self.pass_on(from, &taken.own), taken.base.as_ref().map(|base| self.pass_on(from, base)));
-        self.replace(from, Some(taken), None);
-        self.replace(key, None, Some(Record { item, as_of, own, base }));
+        self.clear(key, old)?;
+        let own = self.pass_on(from, &taken.own)?;
+        let base = taken.base.as_ref().map(|base| self.pass_on(from, base)).transpose()?;
+        self.replace(from, Some(taken), None)?;
+        self.replace(key, None, Some(Record { item, as_of, own, base }))
     }
 
     /// The same, but the first key keeps them too.
@@ -152,76 +155,82 @@ impl Items<'_> {
         old: Option<&Record>,
         item: Item,
         as_of: Option<AsOf>,
-    ) {
+    ) -> Result<()> {
         assert!(from != key && has_same_blobs(&item, lent), "{item:?} can't share {lent:?}");
-        self.clear(key, old);
+        self.clear(key, old)?;
         let mut flagged = lent.clone();
         let mut lend = |slot| self.lend(from, &mut flagged, slot);
-        let (own, base) = (lend(&lent.own), lent.base.as_ref().map(lend));
-        self.replace(key, None, Some(Record { item, as_of, own, base }));
+        let (own, base) = (lend(&lent.own)?, lent.base.as_ref().map(lend).transpose()?);
+        self.replace(key, None, Some(Record { item, as_of, own, base }))
     }
 
     /// Gives the blobs of `old` to a hidden key in the key's history. The key itself gets the `next` item as from [`Items::put`], or is deleted.
     ///
     /// It looks for a blob's owners only when the key gives up one that is shared, as that look may wait for the disk.
-    pub fn keep(&mut self, (key, old): (&Key, &Record), (hidden, item): (&Key, Item), next: Option<Next>) {
+    pub fn keep(
+        &mut self,
+        (key, old): (&Key, &Record),
+        (hidden, item): (&Key, Item),
+        next: Option<Next>,
+    ) -> Result<()> {
         assert!(key.history().contains(hidden) && has_same_blobs(&item, old), "{item:?} can't keep {old:?}");
         let (mut flagged, mut passed) = (old.clone(), Vec::new());
-        let mut slots = old.blobs().map(|(blob, slot)| {
+        let mut slots = old.blobs().map(|(blob, slot)| -> Result<Slot> {
             if next.as_ref().is_none_or(|(next, ..)| next.blobs().all(|other| other != blob)) {
-                return passed.push_mut((blob.fingerprint.size_bytes, self.pass_on(key, slot))).1.clone();
+                return Ok(passed.push_mut((blob.fingerprint.size_bytes, self.pass_on(key, slot)?)).1.clone());
             }
-            let lent = self.lend(key, &mut flagged, slot);
+            let lent = self.lend(key, &mut flagged, slot)?;
             // The key stays the lesser owner, and a version borrows nothing from its own key.
             if lent.is_shared {
                 owners::add(self.index, &lent, hidden);
                 self.health.repeated_bytes += i64::from(blob.fingerprint.size_bytes);
             }
-            lent
+            Ok(lent)
         });
-        let (own, base) = (slots.next().expect("every item has a blob"), slots.next());
+        let (own, base) = (slots.next().expect("every item has a blob")?, slots.next().transpose()?);
         drop(slots);
         match next {
-            Some((next, as_of, place)) => self.put(key, Some(&flagged), next, as_of, place),
-            None => self.replace(key, Some(&flagged), None),
+            Some((next, as_of, place)) => self.put(key, Some(&flagged), next, as_of, place)?,
+            None => self.replace(key, Some(&flagged), None)?,
         }
-        passed.iter().for_each(|(size_bytes, slot)| self.take_up(hidden, slot, *size_bytes));
-        self.set_record(hidden, None, Some(Record { item, as_of: old.as_of, own, base }));
+        passed.iter().try_for_each(|(size_bytes, slot)| self.take_up(hidden, slot, *size_bytes))?;
+        self.set_record(hidden, None, Some(Record { item, as_of: old.as_of, own, base }))
     }
 
     /// Makes the key an owner of its record's slot, and returns that for another to take up.
-    fn lend(&mut self, key: &Key, record: &mut Record, slot: &Slot) -> Slot {
+    fn lend(&mut self, key: &Key, record: &mut Record, slot: &Slot) -> Result<Slot> {
         if slot.place.extents().is_empty() {
-            return slot.clone();
+            return Ok(slot.clone());
         }
-        if !self.is_own(key, slot) {
-            return Slot::default();
+        if !self.is_own(key, slot)? {
+            return Ok(Slot::default());
         }
         let shared = Slot { is_shared: true, ..slot.clone() };
         owners::add(self.index, slot, key);
         *record = record.with_place(slot, shared.clone());
         self.index.set_item(key, Some(record.clone()));
-        shared
+        Ok(shared)
     }
 
     /// An empty loan, unless the key has that blob intact.
-    pub fn begin_loan(&mut self, key: &Key, mut record: Record, version: Version) -> Loan {
+    pub fn begin_loan(&mut self, key: &Key, mut record: Record, version: Version) -> Result<Loan> {
         let slot = record.slot(version).filter(|slot| !slot.needs_repair());
-        let slot = slot.cloned().map(|slot| self.lend(key, &mut record, &slot)).unwrap_or_default();
-        self.take_up(&Loan::OWNER, &slot, 0);
-        Loan(slot)
+        let slot = slot.cloned().map(|slot| self.lend(key, &mut record, &slot)).transpose()?.unwrap_or_default();
+        self.take_up(&Loan::OWNER, &slot, 0)?;
+        Ok(Loan(slot))
     }
 
-    pub fn supply_lent(&mut self, key: &Key, old: &Record, version: Version, Loan(slot): &Loan) {
+    pub fn supply_lent(&mut self, key: &Key, old: &Record, version: Version, Loan(slot): &Loan) -> Result<()> {
         if old.slot(version).is_some_and(Slot::needs_repair) && !slot.needs_repair() {
             let lacking = old.with_slot(version, Slot::default());
-            self.replace(key, Some(old), Some(lacking.clone()));
-            self.replace(key, Some(&lacking), Some(old.with_slot(version, slot.clone())));
+            self.replace(key, Some(old), Some(lacking.clone()))?;
+            self.replace(key, Some(&lacking), Some(old.with_slot(version, slot.clone())))?;
         }
+        Ok(())
     }
 
-    pub fn end_loan(&mut self, Loan(slot): Loan) {
-        self.give_up(&Loan::OWNER, &slot, 0, false);
+    pub fn end_loan(&mut self, Loan(slot): Loan) -> Result<()> {
+        self.give_up(&Loan::OWNER, &slot, 0, false)
     }
 
     /// Makes the next blob that has one owner left a plain one again. That only spares
@@ -238,42 +247,39 @@ impl Items<'_> {
     }
 
     /// For a key that is about to get another's slots. It may have those already: as an owner, or only in a record from the past.
-    fn clear(&mut self, key: &Key, old: Option<&Record>) {
-        old.into_iter().for_each(|old| self.replace(key, Some(old), None));
+    fn clear(&mut self, key: &Key, old: Option<&Record>) -> Result<()> {
+        old.into_iter().try_for_each(|old| self.replace(key, Some(old), None))
     }
 
     /// Has the slot outlive its key's record.
-    fn pass_on(&mut self, key: &Key, slot: &Slot) -> Slot {
-        if self.sharing(key, slot).len() > 1 {
-            return slot.clone();
+    fn pass_on(&mut self, key: &Key, slot: &Slot) -> Result<Slot> {
+        if self.sharing(key, slot)?.len() > 1 {
+            return Ok(slot.clone());
         }
-        if !self.is_own(key, slot) {
-            return Slot::default();
+        if !self.is_own(key, slot)? {
+            return Ok(Slot::default());
         }
         slot.place.extents().iter().for_each(|&extent| self.garbage.add_owner(extent));
-        Slot { is_shared: false, ..slot.clone() }
+        Ok(Slot { is_shared: false, ..slot.clone() })
     }
 
     /// Not if damage has brought the slot back, as its blocks may then be another's.
-    fn is_own(&mut self, key: &Key, slot: &Slot) -> bool {
+    fn is_own(&self, key: &Key, slot: &Slot) -> Result<bool> {
+        let Some(mender) = self.mender else { return Ok(true) };
         let mut extents = slot.place.extents().iter();
-        (self.mender.is_some() && !self.sharing(key, slot).is_empty())
-            || self.mender.as_mut().is_none_or(|mender| extents.all(|&it| mender.is_own(self.index, it, key)))
+        Ok(!self.sharing(key, slot)?.is_empty()
+            || extents.try_fold(true, |all, &it| Result::Ok(all && mender.is_own(self.index, it, key)?))?)
     }
 
     /// Its first three owners, which tell whether it has one, two or more.
-    fn sharing(&mut self, key: &Key, slot: &Slot) -> Vec<Key> {
-        self.unless_faulty(owners::first_sharing(self.index.view(), key, slot, 3))
-    }
-
-    fn unless_faulty<T: Default>(&mut self, found: Result<T>) -> T {
-        found.map_err(|error| self.health.fault = Some(error)).unwrap_or_default()
+    fn sharing(&self, key: &Key, slot: &Slot) -> Result<Vec<Key>> {
+        owners::first_sharing(self.index.view(), key, slot, 3)
     }
 
     /// Offers a place for one of the record's blobs.
-    pub fn supply(&mut self, key: &Key, old: &Record, version: Version, place: Place) {
+    pub fn supply(&mut self, key: &Key, old: &Record, version: Version, place: Place) -> Result<()> {
         let slot = self.better(old.slot(version).cloned(), place);
-        self.replace(key, Some(old), Some(old.with_slot(version, slot)));
+        self.replace(key, Some(old), Some(old.with_slot(version, slot)))
     }
 
     fn better(&mut self, kept: Option<Slot>, offered: Place) -> Slot {
@@ -305,9 +311,9 @@ impl Items<'_> {
             return Ok(None);
         };
         let slot = old.slot(from.version).expect("it is unchanged").clone();
-        let has_others = self.sharing(&from.key, &slot).len() > 1;
+        let has_others = self.sharing(&from.key, &slot)?.len() > 1;
         let new = Slot { is_shared: has_others && !to.extents().is_empty(), ..Slot::new(to, self.batch) };
-        self.replace(&from.key, Some(&old), Some(old.with_slot(from.version, new.clone())));
+        self.replace(&from.key, Some(&old), Some(old.with_slot(from.version, new.clone())))?;
         Ok(has_others.then_some(HalfMoved { old: slot, new, fingerprint: from.fingerprint }))
     }
 
@@ -323,7 +329,7 @@ impl Items<'_> {
             owners.truncate(AT_ONCE);
         }
         for (key, record) in &owners {
-            self.replace(key, Some(record), Some(record.with_place(old, new.clone())));
+            self.replace(key, Some(record), Some(record.with_place(old, new.clone())))?;
         }
         Ok(owners.len())
     }
@@ -361,7 +367,7 @@ impl Items<'_> {
         // It may have been shared since it was located.
         let slot = old.slot(blob.version).expect("it is unchanged");
         let new = old.with_slot(blob.version, Slot { damaged: true, ..slot.clone() });
-        self.replace(&blob.key, Some(&old), Some(new));
+        self.replace(&blob.key, Some(&old), Some(new))?;
         Ok(true)
     }
 
@@ -371,24 +377,25 @@ impl Items<'_> {
             && let Some(slot) = old.slot(blob.version).filter(|slot| slot.damaged)
         {
             let new = old.with_slot(blob.version, Slot { damaged: false, ..slot.clone() });
-            self.replace(&blob.key, Some(&old), Some(new));
+            self.replace(&blob.key, Some(&old), Some(new))?;
         }
         Ok(())
     }
 
-    pub fn replace(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) {
+    pub fn replace(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) -> Result<()> {
         let new = record.as_ref();
         let has_draft = old.is_some_and(|old| old.item.keeps_earlier());
-        only_in(old, new).for_each(|(blob, slot)| self.give_up(key, slot, blob.fingerprint.size_bytes, has_draft));
-        only_in(new, old).for_each(|(blob, slot)| self.take_up(key, slot, blob.fingerprint.size_bytes));
-        self.set_record(key, old, record);
+        only_in(old, new)
+            .try_for_each(|(blob, slot)| self.give_up(key, slot, blob.fingerprint.size_bytes, has_draft))?;
+        only_in(new, old).try_for_each(|(blob, slot)| self.take_up(key, slot, blob.fingerprint.size_bytes))?;
+        self.set_record(key, old, record)
     }
 
     /// For a record whose slots have been accounted for.
-    fn set_record(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) {
+    fn set_record(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) -> Result<()> {
         let missing = record.as_ref().is_some_and(Record::needs_repair);
         let was_missing = old.is_some_and(Record::needs_repair)
-            && self.mender.as_mut().is_none_or(|mender| mender.is_listed_for_repair(self.index.view(), key));
+            && self.mender.map_or(Ok(true), |mender| mender.is_listed_for_repair(self.index.view(), key))?;
         if missing != was_missing {
             self.index.flip(Table::Damaged, key.raw(), missing);
             self.health.has_new_repairs |= !missing;
@@ -401,16 +408,17 @@ impl Items<'_> {
             self.health.passed_on.extend(drive.filter(is_new));
         }
         self.index.set_item(key, record);
+        Ok(())
     }
 
     /// A record that `has_draft` keeps an earlier value, which may have been another key's.
-    fn give_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32, has_draft: bool) {
-        let sharing = if slot.is_shared { self.sharing(key, slot) } else { Vec::new() };
+    fn give_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32, has_draft: bool) -> Result<()> {
+        let sharing = if slot.is_shared { self.sharing(key, slot)? } else { Vec::new() };
         if !sharing.is_empty() {
             owners::remove(self.index, owners::name_of(slot).expect("it has owners"), key);
         }
         let heir = sharing.iter().find(|owner| *owner != key);
-        match heir.map(|_| self.has_other_version(key, slot)) {
+        match heir.map(|_| self.has_other_version(key, slot)).transpose()? {
             Some(true) => self.health.repeated_bytes -= i64::from(size_bytes),
             Some(false) => self.health.borrowed_bytes -= slot.place.disk_bytes(),
             None => {}
@@ -422,7 +430,7 @@ impl Items<'_> {
             match heir {
                 // A snapshot of this key may need it after the last owner has gone.
                 Some(_) => self.garbage.add_owner(extent),
-                None if self.unlist(extent, key) => self.space.detach(extent),
+                None if self.unlist(extent, key)? => self.space.detach(extent),
                 None => continue,
             }
             if has_draft {
@@ -430,43 +438,44 @@ impl Items<'_> {
             }
             self.garbage.bury_live(key, extent, slot.since_batch);
         }
+        Ok(())
     }
 
-    fn take_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32) {
+    fn take_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32) -> Result<()> {
         if let Some(name) = slot.is_shared.then(|| owners::name_of(slot)).flatten() {
-            let least = owners::of(self.index.view(), name).next().transpose();
-            let least = self.unless_faulty(least);
+            let least = owners::of(self.index.view(), name).next().transpose()?;
             owners::add(self.index, slot, key);
-            match least.as_ref().map(|_| self.has_other_version(key, slot)) {
+            match least.as_ref().map(|_| self.has_other_version(key, slot)).transpose()? {
                 Some(true) => self.health.repeated_bytes += i64::from(size_bytes),
                 Some(false) => self.health.borrowed_bytes += slot.place.disk_bytes(),
                 None => {}
             }
-            match &least {
-                Some(least) if key < least => return owners::list_under(self.index, slot, key),
-                Some(_) => return,
-                None => {}
+            if let Some(least) = &least {
+                if key < least {
+                    owners::list_under(self.index, slot, key);
+                }
+                return Ok(());
             }
         }
         for &extent in slot.place.extents() {
             self.space.attach(extent);
             self.index.list_extent(extent, key);
         }
+        Ok(())
     }
 
     /// For a slot that has other owners.
-    fn has_other_version(&mut self, key: &Key, slot: &Slot) -> bool {
-        let has_kin = owners::has_other_version(self.index.view(), owners::name_of(slot).expect("it has owners"), key);
-        self.unless_faulty(has_kin)
+    fn has_other_version(&self, key: &Key, slot: &Slot) -> Result<bool> {
+        owners::has_other_version(self.index.view(), owners::name_of(slot).expect("it has owners"), key)
     }
 
     /// Returns whether it was the key's.
-    fn unlist(&mut self, extent: Extent, key: &Key) -> bool {
-        if let Some(mender) = &mut self.mender {
+    fn unlist(&mut self, extent: Extent, key: &Key) -> Result<bool> {
+        if let Some(mender) = self.mender {
             return mender.unlist(self.index, extent, key);
         }
         self.index.unlist_extent(extent);
-        true
+        Ok(true)
     }
 }
 

@@ -128,6 +128,15 @@ fn a_long_stretch_of_zeros_costs_only_the_keys_in_it() {
 }
 
 #[test]
+fn an_index_in_which_a_read_has_met_damage_opens_only_after_a_salvage() {
+    let (scratch, model, [old, _]) = two_tables(4000);
+    overwrite(&old, 50_000, &[0; 40_000]);
+    assert!(matches!(read_all(&scratch), Err(DiskError::IndexDamaged(_))));
+    assert!(matches!(scratch.open(), Err(DiskError::IndexDamaged(damage)) if damage.table.is_some()));
+    assert_eq!(salvage(&scratch, &model).0.len(), 1);
+}
+
+#[test]
 fn a_truncated_table_keeps_its_front_and_a_missing_one_leaves_the_others() {
     let (scratch, model, [old, new]) = two_tables(4000);
     let whole = snapshot(&scratch);

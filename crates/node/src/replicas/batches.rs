@@ -82,7 +82,7 @@ impl Applying<'_> {
             self.lock(staged, Intent::new(holder.clone(), Aim::Discard))?;
             let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(staged)?;
             let stamped = item.stamped.map(|stamped| Stamped { stamp, ..stamped });
-            self.store(staged, old.as_deref(), Item { stamped, ..item.clone() }, Some(self.as_of), Place::default());
+            self.store(staged, old.as_deref(), Item { stamped, ..item.clone() }, Some(self.as_of), Place::default())?;
             item.blobs().try_for_each(|blob| self.env.store.share_blob(from, staged, blob))?;
         }
         Ok(Fate::Written(Outcome::Batch(BatchOutcome::Applied(holder.batch))))
@@ -197,7 +197,7 @@ impl Applying<'_> {
                 old.iter().for_each(|old| self.env.store.writable(self.replicas.custody).note_passed_on(key, old));
                 match keeping {
                     Some(keeping) => self.replace_keeping(key, old.as_deref(), None, keeping)?,
-                    None => old.iter().for_each(|old| self.delete(key, old)),
+                    None => old.iter().try_for_each(|old| self.delete(key, old))?,
                 }
             }
             Aim::Take(taking) => {
@@ -222,7 +222,7 @@ impl Applying<'_> {
                     self.note_rename(&taking.from, &taken, key, taking.version);
                 }
                 let give = if taking.is_shared { Self::share } else { Self::rename };
-                give(self, (&taking.from, &taken), key, old.as_deref(), item, as_of(old.as_deref()));
+                give(self, (&taking.from, &taken), key, old.as_deref(), item, as_of(old.as_deref()))?;
             }
         }
         Ok(())

@@ -49,18 +49,19 @@ impl Target {
         for (version, holder) in
             BTreeMap::from_iter(moved.iter().flat_map(|it| &it.blobs).map(|(key, version)| (*version, key)))
         {
-            loans.extend(store.view().item(holder)?.map(|record| (version, store.begin_loan(holder, record, version))));
+            if let Some(record) = store.view().item(holder)? {
+                loans.insert(version, store.begin_loan(holder, record, version)?);
+            }
         }
         for Moved { key, item, as_of, blobs } in moved {
             let old = store.view().item(&key)?;
-            store.put(&key, old.as_ref(), item, as_of, Place::default());
+            store.put(&key, old.as_ref(), item, as_of, Place::default())?;
             for (version, loan) in blobs.iter().filter_map(|(_, version)| loans.get_key_value(version)) {
                 let record = store.view().item(&key)?.expect("it has just been put");
-                store.supply_lent(&key, &record, *version, loan);
+                store.supply_lent(&key, &record, *version, loan)?;
             }
         }
-        loans.into_values().for_each(|loan| store.end_loan(loan));
-        Ok(())
+        Ok(loans.into_values().try_for_each(|loan| store.end_loan(loan))?)
     }
 
     /// Returns the values that are needed.
@@ -77,9 +78,9 @@ impl Target {
             assert!(span.contains(&key), "a copy of {span:?} reached {key:?}");
             match (store.view().item(&key)?, item) {
                 (None, None) => {}
-                (Some(old), None) => store.delete(&key, &old),
+                (Some(old), None) => store.delete(&key, &old)?,
                 (Some(old), Some(item)) if old.item == item => {}
-                (old, Some(item)) => store.put(&key, old.as_ref(), item, Some(self.as_of), Place::default()),
+                (old, Some(item)) => store.put(&key, old.as_ref(), item, Some(self.as_of), Place::default())?,
             }
             needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
         }

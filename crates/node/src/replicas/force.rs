@@ -158,7 +158,7 @@ fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf
             let (version, attributes, (form, tail, stamped, versioning)) =
                 (env.unique(), attributes.clone(), Default::default());
             let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped, versioning };
-            env.store.writable(replicas.custody).put_empty(&key, item, as_of);
+            env.store.writable(replicas.custody).put_empty(&key, item, as_of)?;
         }
     }
     Ok(())
@@ -404,10 +404,10 @@ fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span, r
             continue;
         }
         if let Some(older) = remains.older.remove(&key) {
-            store.put(&key, Some(&record), older, record.as_of, Place::default());
+            store.put(&key, Some(&record), older, record.as_of, Place::default())?;
             remains.note(key, Setback::Older);
         } else {
-            store.delete(&key, &record);
+            store.delete(&key, &record)?;
             remains.note(key, Setback::Removed);
         }
     }

@@ -214,7 +214,7 @@ pub(super) fn mend_staged(store: &mut Store, span: &Span) -> Result<()> {
         let key = key?;
         match takers.remove(&key) {
             Some(holder) => add(store, &mut Stamps::default(), &key, &Intent::new(holder, Aim::Discard)),
-            None => view.item(&key)?.iter().for_each(|record| store.delete(&key, record)),
+            None => view.item(&key)?.iter().try_for_each(|record| store.delete(&key, record))?,
         }
     }
     Ok(())

@@ -68,12 +68,12 @@ impl Stopgaps {
                 next_unix_ms = Some(newer.modified_unix_ms);
             }
             if !is_needed {
-                store.delete(&hidden, &own);
+                store.delete(&hidden, &own)?;
                 continue;
             }
             let info = VersionInfo { replaced_unix_ms: next_unix_ms.or(Some(now_unix_ms)), ..own.item.versioning() };
             let dated = Item { versioning: Some(info.into()), ..own.item.clone() };
-            store.put(&hidden, Some(&own), dated, own.as_of, Place::default());
+            store.put(&hidden, Some(&own), dated, own.as_of, Place::default())?;
             self.unmatched.insert(hidden.clone());
             unmarked.extend(next_unix_ms.is_none().then_some(hidden));
         }
@@ -102,8 +102,8 @@ pub(super) fn store_kept(store: &mut Store, key: &Key, kept: Item) -> Result<Vec
     let (hidden, as_of) = (kept.position(key), Some(AsOf::default()));
     match store.view().item(key)?.filter(|own| own.item.version == kept.version) {
         _ if store.view().item(&hidden)?.is_some() => {}
-        Some(own) => store.share((key, &own), &hidden, None, kept, as_of),
-        None => store.put(&hidden, None, kept, as_of, Place::default()),
+        Some(own) => store.share((key, &own), &hidden, None, kept, as_of)?,
+        None => store.put(&hidden, None, kept, as_of, Place::default())?,
     }
     Ok(store.view().item(&hidden)?.iter().flat_map(|record| record.locate_missing(&hidden)).collect())
 }
@@ -151,12 +151,12 @@ fn replace_by_newest(store: &mut Store, (key, outdated): (&Key, &Item), (hidden,
             None,
             Item { versioning: Some(info.into()), ..newest.clone() },
             record.as_of,
-        );
+        )?;
     }
     Ok(())
 }
 
 /// It reads the record afresh, since removing a key changes those of the keys that shared its blobs.
 pub(super) fn remove(store: &mut Store, key: &Key) -> Result<()> {
-    store.view().item(key).map(|record| store.delete(key, &record.expect("it has been listed")))
+    store.delete(key, &store.view().item(key)?.expect("it has been listed"))
 }

@@ -27,7 +27,7 @@ impl Applying<'_> {
         let versioning = Some(VersionInfo { shared_bytes: 0, ..old.item.versioning() }.into());
         let item = Item { fingerprint, form, tail: None, stamped: Some(stamped), versioning, ..old.item.clone() };
         let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms, is_kept: None };
-        self.store(key, Some(&old), item, certainty.as_of(Some(&old)), place);
+        self.store(key, Some(&old), item, certainty.as_of(Some(&old)), place)?;
         self.env.store.share_blob(lender, key, base.blob)?;
         Ok(Fate::Written(stored))
     }

@@ -134,7 +134,7 @@ impl Remains {
             };
             if !is_kept {
                 self.exchange_guesses(store, &key, as_of, theirs)?;
-                store.put(&key, own.as_ref(), item, as_of, Place::default());
+                store.put(&key, own.as_ref(), item, as_of, Place::default())?;
             }
             needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
         }
@@ -401,7 +401,7 @@ impl Remains {
                 None => self.note(key, Setback::Removed),
                 Some(own) if own.item.version == item.version || !self.is_older(&key, &own, &item, as_of) => {}
                 Some(own) if has_blobs_of(&own.item, &item) => {
-                    store.put(&key, Some(&own), item, as_of, Place::default())
+                    store.put(&key, Some(&own), item, as_of, Place::default())?
                 }
                 Some(_) => self.note(key, Setback::Older),
             }

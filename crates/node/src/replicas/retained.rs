@@ -56,7 +56,7 @@ pub fn add(replicas: &mut Replicas, env: &mut Env, moved: &Move) -> Result<bool>
     {
         let mut item = own.item.clone();
         item.attributes.insert(MOVE.into(), hex::encode(format::encode(moved)));
-        env.store.writable(replicas.custody).share((&moved.from, &own), &key, None, item, own.as_of);
+        env.store.writable(replicas.custody).share((&moved.from, &own), &key, None, item, own.as_of)?;
         replicas.may_retain = true;
         tracing::debug!(?moved, "a moved value is retained");
         return Ok(true);
@@ -85,8 +85,7 @@ pub fn list<'a>(view: &'a View, from: &Key) -> impl Iterator<Item = Result<(Key,
 
 pub fn release(replicas: &Replicas, env: &mut Env, key: &Key) -> Result<()> {
     let store = env.store.writable(replicas.custody);
-    store.view().item(key)?.iter().for_each(|record| store.delete(key, record));
-    Ok(())
+    store.view().item(key)?.iter().try_for_each(|record| store.delete(key, record))
 }
 
 /// A retained value that a recovery of both its ranges would leave with no name.
@@ -177,7 +176,7 @@ pub(super) fn give_back(
         let taking = Taking { from, version, modified_unix_ms, stamped, is_shared: false, has_own_base: false };
         let mut item = taking.item(&taken.item, stamp, None);
         item.attributes.remove(MOVE);
-        env.store.writable(replicas.custody).rename((&retained, &taken), &key, None, item, None);
+        env.store.writable(replicas.custody).rename((&retained, &taken), &key, None, item, None)?;
         remains.note(key, Setback::Older);
     }
     Ok(())

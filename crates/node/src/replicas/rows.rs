@@ -74,7 +74,7 @@ pub(super) fn remove_some(store: &mut Store, span: &Span, mut limit: usize) -> R
     let view = store.view().clone();
     for row in view.items(span).take(limit) {
         let (key, record) = row?;
-        store.delete(&key, &record);
+        store.delete(&key, &record)?;
         limit -= 1;
     }
     for &kind in RowKind::ALL {

@@ -56,7 +56,7 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> EntryTime {
 }
 
 /// The replica must take proposals.
-pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut writes: Vec<Admitted>) {
+pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut writes: Vec<Admitted>) -> Result<()> {
     // Or batches that queue for a key could keep its other writes out for good.
     if writes.iter().any(|write| intents::locks(&write.command)) {
         writes.sort_by_key(|write| intents::locks(&write.command));
@@ -88,7 +88,7 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
         command.put_mut().into_iter().for_each(|put| fix_expiry(&mut put.attributes, env.late_unix_ms()));
         if env.formats.active() >= Format::SEVENTH {
-            fix_date(env, &mut command, first, time.unix_ms);
+            fix_date(env, &mut command, first, time.unix_ms)?;
         }
         let time = Some(EntryTime { rules, ..time });
         // A resend has needed it only for that.
@@ -99,16 +99,17 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         offered.push_back(Offered { command: proposal.encode(env.formats.active()), proposal, value });
     }
     if offered.is_empty() {
-        return;
+        return Ok(());
     }
     replicas.at(range).group.propose(offered.iter().map(|offered| offered.command.clone()).collect());
     persist(replicas, env, range, offered);
     replicas.touch(range);
+    Ok(())
 }
 
 /// A client can give no date that lies ahead, or that brings a spared value under its rule.
 /// A mirror, a purge and a change of tags keep the one that a value has.
-fn fix_date(env: &Env, command: &mut WriteCommand, first: Option<FirstWritten>, now_unix_ms: u64) {
+fn fix_date(env: &Env, command: &mut WriteCommand, first: Option<FirstWritten>, now_unix_ms: u64) -> Result<()> {
     let (key, id) = (&command.key, command.keep.as_ref().and_then(|keep| keep.first_version()));
     let is_client_s = key.is_in(Space::User) && command.mirror.is_none();
     if let Action::Put(put) = &mut command.action
@@ -122,10 +123,11 @@ fn fix_date(env: &Env, command: &mut WriteCommand, first: Option<FirstWritten>, 
         let expire = env.rules.latest().rule(key).and_then(|rule| rule.expire);
         let spared_unix_ms = expire.zip(first).and_then(|(expire, first)| expire.last_spared_unix_ms(first));
         let latest_unix_ms = now_unix_ms.min(spared_unix_ms.unwrap_or(u64::MAX));
-        if given.unix_ms > latest_unix_ms && !env.store.view().item(key).is_ok_and(|old| old.is_some_and(has_it)) {
+        if given.unix_ms > latest_unix_ms && !env.store.view().item(key)?.is_some_and(has_it) {
             put.date = Some(date.at_most(latest_unix_ms, &mut put.attributes));
         }
     }
+    Ok(())
 }
 
 pub fn settle_dirty(replicas: &mut Replicas, env: &mut Env) -> Result<()> {

@@ -74,7 +74,7 @@ pub fn reuse_or_discard(replicas: &mut Replicas, env: &mut Env, confirmed: &BTre
         match (waiting, replicas.owner(&key)) {
             (Some(old), _) => {
                 let place = store.take_spare(at);
-                store.supply(&key, &old, version, place);
+                store.supply(&key, &old, version, place)?;
             }
             (None, Some(own)) if !own.is_complete() => {}
             (None, Some(own)) if own.stamps.last_move == Stamp(0) => discard(store, at),

@@ -36,7 +36,7 @@ impl Applying<'_> {
         self.date(staged, old.as_deref(), &mut item, None)?;
         let stored = Outcome::Stored { version, modified_unix_ms: item.modified_unix_ms, is_kept: None };
         self.replicas.client_bytes += u64::from(fingerprint.size_bytes);
-        self.store(staged, old.as_deref(), item, certainty.as_of(old.as_deref()), place);
+        self.store(staged, old.as_deref(), item, certainty.as_of(old.as_deref()), place)?;
         self.env.store.share_blob(lender, staged, base.blob)?;
         Ok(Fate::Written(stored))
     }
@@ -60,7 +60,7 @@ impl Applying<'_> {
         self.lock(staged, Intent::new(holder, Aim::Discard))?;
         self.date(staged, old.as_deref(), &mut item, None)?;
         self.replicas.client_bytes += extension.patch.len() as u64;
-        self.share((lender, &lent), staged, old.as_deref(), item, as_of(old.as_deref()));
+        self.share((lender, &lent), staged, old.as_deref(), item, as_of(old.as_deref()))?;
         Ok(Fate::Written(Outcome::Batch(applied)))
     }
 }

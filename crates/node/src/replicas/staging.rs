@@ -161,24 +161,24 @@ impl Applying<'_> {
                 item.stamped =
                     item.stamped.map(|it| Stamped { origin: Some(id), mirrored: base, has_moved_base, ..it });
                 self.replicas.client_bytes += u64::from(fingerprint.size_bytes);
-                self.store(at, old.as_ref(), Item { fingerprint, form, ..item }, as_of, place);
+                self.store(at, old.as_ref(), Item { fingerprint, form, ..item }, as_of, place)?;
                 if let (Form::Delta { base, .. }, Some((lender, _))) = (form, lent) {
                     self.env.store.share_blob(&lender, at, base.blob)?;
                 }
             }
             (None, Some((lender, lent))) if lender == *at => {
-                self.store(at, old.as_ref(), with_blobs_of(item, &lent), as_of, Place::default())
+                self.store(at, old.as_ref(), with_blobs_of(item, &lent), as_of, Place::default())?
             }
             (None, Some((lender, lent))) => {
-                old.iter().for_each(|old| self.delete(at, old));
+                old.iter().try_for_each(|old| self.delete(at, old))?;
                 let record = self.env.store.view().item(&lender)?.expect("it has just been seen");
-                self.share((&lender, &record), at, None, with_blobs_of(item, &lent), as_of);
+                self.share((&lender, &record), at, None, with_blobs_of(item, &lent), as_of)?;
             }
             (None, None) => {
-                old.iter().for_each(|old| self.delete(at, old));
+                old.iter().try_for_each(|old| self.delete(at, old))?;
                 if !staging.is_removal || self.env.store.view().item(&at.installed())?.is_some() {
                     self.note_stored(at, None, &item);
-                    self.env.store.writable(self.replicas.custody).put_empty(at, item, self.as_of);
+                    self.env.store.writable(self.replicas.custody).put_empty(at, item, self.as_of)?;
                 }
             }
         }
@@ -230,7 +230,7 @@ impl Applying<'_> {
                 self.replicas.at(self.range).stamps.note_unrecorded_move();
             }
             for gone in [Some(&at), (!is_dropped).then_some(&to)].into_iter().flatten() {
-                self.env.store.view().item(gone)?.iter().for_each(|record| self.delete(gone, record));
+                self.env.store.view().item(gone)?.iter().try_for_each(|record| self.delete(gone, record))?;
             }
         }
         let stamp = self.replicas.at(self.range).stamps.last;
@@ -242,7 +242,7 @@ impl Applying<'_> {
                 info.order = item.kept_order().map(|order| order.stamp).or(info.order);
                 info.first_stamp = Some(item.first_stamp());
             }
-            self.store(&at, old.as_ref(), new, Some(self.as_of), Place::default());
+            self.store(&at, old.as_ref(), new, Some(self.as_of), Place::default())?;
         }
         Ok(())
     }
@@ -262,7 +262,7 @@ impl Applying<'_> {
             item.versioning = (info.is_named || info.first_version.is_some()).then(|| info.into());
             self.date_installed(to, old.as_ref(), &mut item, stamped)?;
         }
-        self.rename((at, &staged), to, old.as_ref(), item, Some(self.as_of));
+        self.rename((at, &staged), to, old.as_ref(), item, Some(self.as_of))?;
         Ok(())
     }
 

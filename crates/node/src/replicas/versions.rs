@@ -52,11 +52,11 @@ impl Applying<'_> {
                 Some(new) => self.note_stored(key, Some(old), new),
                 None => self.note_deleted(key, old),
             }
-            self.env.store.writable(self.replicas.custody).keep(key, old, kept, next);
+            self.env.store.writable(self.replicas.custody).keep(key, old, kept, next)?;
         } else if let Some((item, as_of, place)) = next {
-            self.store(key, old, item, as_of, place);
+            self.store(key, old, item, as_of, place)?;
         } else if let Some(old) = old {
-            self.delete(key, old);
+            self.delete(key, old)?;
         }
         Ok(())
     }
@@ -72,7 +72,7 @@ impl Applying<'_> {
                 None,
                 kept,
                 old.as_of,
-            );
+            )?;
         }
         Ok(())
     }
@@ -104,15 +104,14 @@ impl Applying<'_> {
             self.note_if_late(unix_ms);
         }
         if let Some(marker) = marker {
-            self.env.store.writable(self.replicas.custody).put_empty(&marker.position(key), marker, self.as_of);
+            self.env.store.writable(self.replicas.custody).put_empty(&marker.position(key), marker, self.as_of)?;
         }
         Ok(kept)
     }
 
     fn erase_if_any(&mut self, hidden: &Key) -> Result<()> {
         assert!(hidden.is_kept(), "{hidden:?} is no kept version");
-        self.env.store.view().item(hidden)?.iter().for_each(|record| self.delete(hidden, record));
-        Ok(())
+        self.env.store.view().item(hidden)?.iter().try_for_each(|record| self.delete(hidden, record))
     }
 
     pub fn erase_kept(&mut self, keys: &[Key]) -> Result<()> {
@@ -146,7 +145,7 @@ impl Applying<'_> {
         let (was_marker, newest) = (erased.item.is_marker(), history::versions(view, key).next().transpose()?);
         // A key that was deleted under no rule has no marker, and stays deleted.
         let was_latest = found == *key || (was_marker && newest.is_some_and(|(newest, _)| newest == found));
-        self.delete(&found, &erased);
+        self.delete(&found, &erased)?;
         if searched.leaves_tombstone && !was_marker {
             self.note_destroyed(&key.destroyed(erased.item.first_version().digest()));
         }
@@ -168,7 +167,7 @@ impl Applying<'_> {
             let was_put = first_version.is_none() && (is_named || item.attributes.contains_key(oncekv_types::PUT_AT));
             let is_marked = is_of_format_6 && before.item.is_restored() && (is_client_s || was_put);
             item.versioning.iter_mut().for_each(|it| it.is_client_s = is_marked);
-            self.rename((&hidden, &before), key, None, item, as_of(&erased));
+            self.rename((&hidden, &before), key, None, item, as_of(&erased))?;
         }
         Ok(Outcome::Erased { was_marker })
     }
@@ -210,7 +209,7 @@ impl Applying<'_> {
         let old = self.env.store.view().item(hidden)?;
         if let Some(old) = old.filter(|old| old.item.id() == VersionId::Null && !stays(&old.item)) {
             let versioning = Some(VersionInfo { is_named: true, ..old.item.versioning() }.into());
-            self.store(hidden, Some(&old), Item { versioning, ..old.item.clone() }, as_of(&old), Place::default());
+            self.store(hidden, Some(&old), Item { versioning, ..old.item.clone() }, as_of(&old), Place::default())?;
             self.note_history_changed(hidden);
         }
         Ok(())

@@ -155,7 +155,7 @@ impl Applying<'_> {
         let Some(mut item) = new else {
             match &keeping {
                 Some(keeping) => self.replace_keeping(key, old, None, keeping)?,
-                None => old.into_iter().for_each(|old| self.delete(key, old)),
+                None => old.into_iter().try_for_each(|old| self.delete(key, old))?,
             }
             let marker = keeping.and_then(|keeping| keeping.marker_id());
             return Ok(Fate::Written(marker.map_or(Outcome::Deleted, |id| Outcome::Marked { id })));
@@ -179,7 +179,7 @@ impl Applying<'_> {
         let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms, is_kept };
         match &keeping {
             Some(keeping) => self.replace_keeping(key, old, Some((item, certainty.as_of(old), place)), keeping)?,
-            None => self.store(key, old, item, certainty.as_of(old), place),
+            None => self.store(key, old, item, certainty.as_of(old), place)?,
         }
         Ok(Fate::Written(stored))
     }
@@ -228,7 +228,7 @@ impl Applying<'_> {
                             &keeping.expect("a value can always be deleted"),
                         )?;
                     }
-                    None => self.delete(&key, &record),
+                    None => self.delete(&key, &record)?,
                 }
                 done.keys += 1;
             }
@@ -288,26 +288,47 @@ impl Applying<'_> {
         }
     }
 
-    pub fn store(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) {
+    pub fn store(
+        &mut self,
+        key: &Key,
+        old: Option<&Record>,
+        item: Item,
+        as_of: Option<AsOf>,
+        place: Place,
+    ) -> Result<()> {
         self.note_stored(key, old, &item);
-        self.env.store.writable(self.replicas.custody).put(key, old, item, as_of, place);
+        self.env.store.writable(self.replicas.custody).put(key, old, item, as_of, place)
     }
 
-    pub fn delete(&mut self, key: &Key, old: &Record) {
+    pub fn delete(&mut self, key: &Key, old: &Record) -> Result<()> {
         self.note_deleted(key, old);
-        self.env.store.writable(self.replicas.custody).delete(key, old);
+        self.env.store.writable(self.replicas.custody).delete(key, old)
     }
 
-    pub fn rename(&mut self, taken: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
+    pub fn rename(
+        &mut self,
+        taken: (&Key, &Record),
+        key: &Key,
+        old: Option<&Record>,
+        item: Item,
+        as_of: Option<AsOf>,
+    ) -> Result<()> {
         self.note_deleted(taken.0, taken.1);
         self.note_stored(key, old, &item);
-        self.env.store.writable(self.replicas.custody).rename(taken, key, old, item, as_of);
+        self.env.store.writable(self.replicas.custody).rename(taken, key, old, item, as_of)
     }
 
     /// The same, but the first key stays as it is.
-    pub fn share(&mut self, lent: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
+    pub fn share(
+        &mut self,
+        lent: (&Key, &Record),
+        key: &Key,
+        old: Option<&Record>,
+        item: Item,
+        as_of: Option<AsOf>,
+    ) -> Result<()> {
         self.note_stored(key, old, &item);
-        self.env.store.writable(self.replicas.custody).share(lent, key, old, item, as_of);
+        self.env.store.writable(self.replicas.custody).share(lent, key, old, item, as_of)
     }
 
     /// Every entry that gives a key an item comes through here.

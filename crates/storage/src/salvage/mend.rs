@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Result, Settings,
-    disk::{DiskError, JobId, Output, SegmentId},
+    disk::{JobId, Output, SegmentId},
     drive::FIRST_COLD_NUMBER,
     format::{self, Table},
     index::{Index, View},
@@ -78,8 +78,6 @@ pub struct Mender {
     strays: Vec<Located>,
     /// `None` while a job runs.
     pub stage: Option<Stage>,
-    /// From a lookup whose caller can't fail.
-    fault: Option<DiskError>,
 }
 
 impl Mender {
@@ -117,7 +115,6 @@ impl Mender {
             step_rows: settings.memtable_bytes.div_ceil(BYTES_PER_STEP_ROW) as usize,
             strays: Vec::new(),
             stage: Some(Stage::Compare),
-            fault: None,
         }))
     }
 
@@ -149,31 +146,22 @@ impl Mender {
     }
 
     /// For an extent that the key's item has. It is `false` if the item is from the past, and the extent has died already.
-    pub fn is_own(&mut self, index: &Index, extent: Extent, key: &Key) -> bool {
-        !(self.has_lost_items() && self.doubts(extent, key)) || self.holds(index.lists(extent, key))
+    pub fn is_own(&self, index: &Index, extent: Extent, key: &Key) -> Result<bool> {
+        Ok(!(self.has_lost_items() && self.doubts(extent, key)) || index.lists(extent, key)?)
     }
 
     /// Takes the extent off the list if it is the key's own, and says whether it was.
-    pub fn unlist(&mut self, index: &mut Index, extent: Extent, key: &Key) -> bool {
-        let is_own = self.is_own(index, extent, key);
+    pub fn unlist(&self, index: &mut Index, extent: Extent, key: &Key) -> Result<bool> {
+        let is_own = self.is_own(index, extent, key)?;
         if is_own {
             index.strike_extent(extent);
         }
-        is_own
+        Ok(is_own)
     }
 
     /// For a key whose item needs repair.
-    pub fn is_listed_for_repair(&mut self, view: &View, key: &Key) -> bool {
-        !self.doubts_item(key) || self.holds(view.is_listed_for_repair(key))
-    }
-
-    fn holds(&mut self, answer: Result<bool>) -> bool {
-        answer.map_err(|error| self.fault = Some(error)).unwrap_or(false)
-    }
-
-    /// Call it before any job begins, so that no checkpoint has what rests on a failed lookup.
-    pub fn check(&self) -> Result<()> {
-        self.fault.clone().map_or(Ok(()), Err)
+    pub fn is_listed_for_repair(&self, view: &View, key: &Key) -> Result<bool> {
+        Ok(!self.doubts_item(key) || view.is_listed_for_repair(key)?)
     }
 
     pub fn add_stray(&mut self, blob: Located) {

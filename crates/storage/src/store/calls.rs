@@ -213,33 +213,54 @@ impl Store {
 
     /// Points `key`, whose record is `old`, at `item`. `place` is that of the item's own blob, from
     /// [`Store::take_entry`]. A blob that `old` has already keeps its place, and one with none waits for repair.
-    pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) {
-        self.items().put(key, old, item, as_of, place);
+    pub fn put(
+        &mut self,
+        key: &Key,
+        old: Option<&Record>,
+        item: Item,
+        as_of: Option<AsOf>,
+        place: Place,
+    ) -> Result<()> {
+        self.items().put(key, old, item, as_of, place)
     }
 
     /// For an item whose value is empty, and a key that has none.
-    pub fn put_empty(&mut self, key: &Key, item: Item, as_of: AsOf) {
-        self.items().replace(key, None, Some(Record { as_of: Some(as_of), ..Record::empty(item) }));
+    pub fn put_empty(&mut self, key: &Key, item: Item, as_of: AsOf) -> Result<()> {
+        self.items().replace(key, None, Some(Record { as_of: Some(as_of), ..Record::empty(item) }))
     }
 
     /// Gives a place to the blob of `old` that has this version, if it waits for repair. Otherwise discards it.
-    pub fn supply(&mut self, key: &Key, old: &Record, version: Version, place: Place) {
-        self.items().supply(key, old, version, place);
+    pub fn supply(&mut self, key: &Key, old: &Record, version: Version, place: Place) -> Result<()> {
+        self.items().supply(key, old, version, place)
     }
 
     /// Deletes the first key, and points `key` at `item`, which gets the blobs that the first had.
-    pub fn rename(&mut self, taken: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
-        self.items().rename(taken, key, old, item, as_of);
+    pub fn rename(
+        &mut self,
+        taken: (&Key, &Record),
+        key: &Key,
+        old: Option<&Record>,
+        item: Item,
+        as_of: Option<AsOf>,
+    ) -> Result<()> {
+        self.items().rename(taken, key, old, item, as_of)
     }
 
     /// The same, but the first key keeps its item, and both own the blobs.
-    pub fn share(&mut self, lent: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
-        self.items().share(lent, key, old, item, as_of);
+    pub fn share(
+        &mut self,
+        lent: (&Key, &Record),
+        key: &Key,
+        old: Option<&Record>,
+        item: Item,
+        as_of: Option<AsOf>,
+    ) -> Result<()> {
+        self.items().share(lent, key, old, item, as_of)
     }
 
     /// Makes `kept` a version in the key's history, with the blobs of `old`. The key then has its `next` item, or none.
-    pub fn keep(&mut self, key: &Key, old: &Record, kept: Item, next: Option<crate::Next>) {
-        self.items().keep((key, old), (&kept.position(key), kept), next);
+    pub fn keep(&mut self, key: &Key, old: &Record, kept: Item, next: Option<crate::Next>) -> Result<()> {
+        self.items().keep((key, old), (&kept.position(key), kept), next)
     }
 
     /// Gives a key the blob that it lacks, if the `lender` has that. One that is damaged is left to repair, as the lender's may be the same.
@@ -247,25 +268,25 @@ impl Store {
         let lent = self.view().item(lender)?.filter(|lent| lent.intact_blobs().contains(&blob));
         let lacking = self.view().item(key)?.filter(|it| it.blobs().any(|it| it.0 == blob && it.1.place.is_nowhere()));
         if let Some((lent, lacking)) = lent.zip(lacking) {
-            let loan = self.begin_loan(lender, lent, blob.version);
-            self.supply_lent(key, &lacking, blob.version, &loan);
-            self.end_loan(loan);
+            let loan = self.begin_loan(lender, lent, blob.version)?;
+            self.supply_lent(key, &lacking, blob.version, &loan)?;
+            self.end_loan(loan)?;
         }
         Ok(())
     }
 
     /// For a blob that other keys are about to get, while this key's record may change.
-    pub fn begin_loan(&mut self, key: &Key, record: Record, version: Version) -> Loan {
+    pub fn begin_loan(&mut self, key: &Key, record: Record, version: Version) -> Result<Loan> {
         self.items().begin_loan(key, record, version)
     }
 
     /// As [`Store::supply`].
-    pub fn supply_lent(&mut self, key: &Key, old: &Record, version: Version, loan: &Loan) {
-        self.items().supply_lent(key, old, version, loan);
+    pub fn supply_lent(&mut self, key: &Key, old: &Record, version: Version, loan: &Loan) -> Result<()> {
+        self.items().supply_lent(key, old, version, loan)
     }
 
-    pub fn end_loan(&mut self, loan: Loan) {
-        self.items().end_loan(loan);
+    pub fn end_loan(&mut self, loan: Loan) -> Result<()> {
+        self.items().end_loan(loan)
     }
 
     /// The size of each blob, times the versions of one key beyond the first that share it here. Only its changes mean anything.
@@ -282,8 +303,8 @@ impl Store {
         })
     }
 
-    pub fn delete(&mut self, key: &Key, old: &Record) {
-        self.items().replace(key, Some(old), None);
+    pub fn delete(&mut self, key: &Key, old: &Record) -> Result<()> {
+        self.items().replace(key, Some(old), None)
     }
 
     /// For a record whose value may have been written anew under another key. A pin that keeps it is then in the way of that key's purge.
@@ -442,7 +463,7 @@ impl Store {
                 // It would lie in the index. The cluster's own records are few, and have to be on hand.
                 Some(_) if self.index_is_short() && !Span::system().contains(&key) => {}
                 Some(_) if !self.has_room_to_repair(&key) => {}
-                Some(_) => self.supply(&key, &old, version, Place::inline(value.bytes().clone())),
+                Some(_) => self.supply(&key, &old, version, Place::inline(value.bytes().clone()))?,
                 None => {}
             }
         }

@@ -25,14 +25,8 @@ impl Store {
         self.mender.as_mut().expect("the index is being mended")
     }
 
-    /// Fails if one has whose caller could not.
-    pub(super) fn check_lookups(&self) -> Result<()> {
-        self.mender.iter().try_for_each(Mender::check).and(self.health.check())
-    }
-
     /// Takes as many steps as it can without waiting.
     pub(super) fn mend(&mut self) -> Result<()> {
-        self.check_lookups()?;
         while let Some(stage) = self.mender.as_mut().and_then(|mender| mender.stage.take()) {
             if let Some(waiting) = self.take_stage(stage)? {
                 self.mender().stage = Some(waiting);
@@ -116,7 +110,7 @@ impl Store {
         let Some(record) = self.index.view().item(key)? else { return Ok(()) };
         if record.needs_repair() {
             // This lists it for repair.
-            self.items().replace(key, Some(&record), Some(record.clone()));
+            self.items().replace(key, Some(&record), Some(record.clone()))?;
         }
         for blob in record.locate_all(key) {
             if owners::is_borrowed(self.index.view(), key, &blob.slot)? {

@@ -523,7 +523,7 @@ impl Store {
 
     fn items(&mut self) -> Items<'_> {
         let Self { index, space, garbage, health, mender, log, .. } = self;
-        Items { index, space, garbage, health, mender: mender.as_mut(), batch: log.journal().synced().batch }
+        Items { index, space, garbage, health, mender: mender.as_ref(), batch: log.journal().synced().batch }
     }
 
     fn clean<T>(&mut self, call: impl FnOnce(&mut Cleanup, &mut Tools) -> T) -> T {

@@ -284,7 +284,6 @@ impl Store {
 
     /// Blocks, so it is only for a node that is opening.
     pub fn checkpoint_now(&mut self) -> Result<()> {
-        self.check_lookups()?;
         let changes = self.freeze().into_changes();
         self.disk.run(Job::Commit(changes)).into_result()?;
         self.finish_checkpoint(Ok(()))

@@ -73,7 +73,7 @@ fn a_record_that_arrives_without_its_blobs_waits_for_both() {
     let (mut source, base) = rig_with_base();
     let delta = put_delta(&mut source, 300);
     let (item, mut rig) = (source.record(&key(0)).item, Rig::new(Settings::new(64 * MIB)));
-    rig.store.put(&key(0), None, item.clone(), None, Place::default());
+    rig.store.put(&key(0), None, item.clone(), None, Place::default()).unwrap();
     assert!(rig.has_room(MIB));
     for (blob, value) in item.blobs().zip([&delta, &base]) {
         assert!(rig.store.is_missing_any());
@@ -96,7 +96,7 @@ fn a_blob_that_died_after_it_was_located_is_not_taken_for_damaged() {
 fn a_value_that_has_yet_to_be_fetched_is_no_damage() {
     let (mut rig, _) = rig_with_base();
     let item = rig.record(&key(0)).item;
-    rig.store.put(&key(1), None, item, None, Place::default());
+    rig.store.put(&key(1), None, item, None, Place::default()).unwrap();
     rig.checkpoint();
     let mut inspection = Inspection::default();
     inspection.run(&*rig.disk, |_| {}).unwrap();

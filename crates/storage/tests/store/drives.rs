@@ -126,7 +126,7 @@ impl Node {
 
     fn delete(&mut self, numbers: impl IntoIterator<Item = usize>) {
         for key in numbers.into_iter().map(key) {
-            self.rig.store.view().item(&key).unwrap().inspect(|old| self.rig.store.delete(&key, old));
+            self.rig.store.view().item(&key).unwrap().inspect(|old| self.rig.store.delete(&key, old).unwrap());
         }
     }
 
@@ -498,7 +498,10 @@ fn a_lost_drive_s_values_count_as_listed_only_after_a_walk_in_which_none_has_cha
         node.rig.begin_tick();
         for number in 400 * round..400 * (round + 1) {
             let record = node.rig.record(&key(number));
-            node.rig.store.rename((&key(number), &record), &key(number + 400), None, record.item.clone(), None);
+            node.rig
+                .store
+                .rename((&key(number), &record), &key(number + 400), None, record.item.clone(), None)
+                .unwrap();
         }
         node.rig.settle();
         node.assert_that_it_knows_what_is_unlisted();
@@ -823,9 +826,11 @@ fn whatever_drives_do_a_store_that_says_it_is_whole_can_read_every_value() {
             let [source, replaced] = [from, to].map(|number| node.rig.store.view().item(&key(number)).unwrap());
             let (store, is_mounted) = (&mut node.rig.store, !shelf.contains_key(path));
             match (rng.random_range(0..60), source.filter(|_| from != to)) {
-                (0..6, Some(it)) => store.share((&key(from), &it), &key(to), replaced.as_ref(), it.item.clone(), None),
+                (0..6, Some(it)) => {
+                    store.share((&key(from), &it), &key(to), replaced.as_ref(), it.item.clone(), None).unwrap()
+                }
                 (6..12, Some(it)) => {
-                    store.rename((&key(from), &it), &key(to), replaced.as_ref(), it.item.clone(), None)
+                    store.rename((&key(from), &it), &key(to), replaced.as_ref(), it.item.clone(), None).unwrap()
                 }
                 (12..14, _) => node.delete(from..from + 10),
                 (14, _) if is_mounted => _ = shelf.insert(path, node.bays(|bays| bays.unmount(path))),

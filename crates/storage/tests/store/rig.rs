@@ -27,6 +27,12 @@ pub struct Rows(pub imbl::OrdMap<Bytes, Bytes>);
 
 thread_local! {
     pub static ROWS_READ: Cell<usize> = const { Cell::new(0) };
+    /// The tables are damaged beyond their parity.
+    pub static LOOKUPS_FAIL: Cell<bool> = const { Cell::new(false) };
+}
+
+fn check_tables() -> Result<()> {
+    if LOOKUPS_FAIL.get() { Err(DiskError::IndexDamaged("a table has lost its pages".into())) } else { Ok(()) }
 }
 
 fn count_row() {
@@ -36,7 +42,7 @@ fn count_row() {
 impl Tables for Rows {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         count_row();
-        Ok(self.0.get(key).cloned())
+        check_tables().map(|()| self.0.get(key).cloned())
     }
 
     fn split_keys(&self, start: &[u8], end: &[u8]) -> Vec<Bytes> {
@@ -45,7 +51,7 @@ impl Tables for Rows {
 
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair>> + '_> {
         let rows = self.0.range(Bytes::copy_from_slice(start)..Bytes::copy_from_slice(end));
-        Box::new(rows.inspect(|_| count_row()).map(|(key, row)| Ok((key.clone(), row.clone()))))
+        Box::new(rows.inspect(|_| count_row()).map(|(key, row)| check_tables().map(|()| (key.clone(), row.clone()))))
     }
 }
 
@@ -418,7 +424,7 @@ impl Rig {
         for (key, item) in appended {
             let (place, old) =
                 (self.store.take_entry(RANGE, LogIndex(item.version.serial)), self.store.view().item(&key).unwrap());
-            self.store.put(&key, old.as_ref(), item, None, place);
+            self.store.put(&key, old.as_ref(), item, None, place).unwrap();
         }
     }
 

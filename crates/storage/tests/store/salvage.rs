@@ -272,7 +272,7 @@ fn a_replayed_put_may_lie_in_the_very_blocks_that_a_row_from_the_past_gives_its_
         rig.mending_steps = 3;
         rig.tick();
         let record = rig.record(&key(0));
-        rig.store.delete(&key(0), &record);
+        rig.store.delete(&key(0), &record).unwrap();
         rig.end_salvage();
         rig.checkpoint();
     }
@@ -283,7 +283,7 @@ fn an_item_from_the_past_that_lacks_its_blob_is_listed_for_repair_unless_it_is_r
     for is_replaced in [false, true] {
         let mut rig = Rig::new(Settings::new(24 * MIB));
         assert!(rig.put([1], 9000));
-        rig.store.put(&key(0), None, rig.record(&key(1)).item, None, Place::default());
+        rig.store.put(&key(0), None, rig.record(&key(1)).item, None, Place::default()).unwrap();
         rig.checkpoint();
         let past = rig.disk.image().rows.clone();
         assert!(rig.put([0], 9000));
@@ -307,7 +307,7 @@ fn no_new_file_takes_the_name_of_a_removed_one_that_an_item_from_the_past_has() 
     let last = last_file(&rig);
     for number in 20..KEYS {
         let record = rig.record(&key(number));
-        rig.store.delete(&key(number), &record);
+        rig.store.delete(&key(number), &record).unwrap();
     }
     (0..600).for_each(|_| rig.tick());
     assert!(last_file(&rig) < last, "the last file is still there");

@@ -1,10 +1,10 @@
 //! Blobs that several keys own.
 
-use crate::rig::{MIB, ROWS_READ, Rig, key};
+use crate::rig::{LOOKUPS_FAIL, MIB, ROWS_READ, Rig, key};
 use bytes::Bytes;
 use oncekv_storage::{
     Erasing, Settings,
-    disk::{LostSpan, Scope},
+    disk::{DiskError, LostSpan, Scope},
 };
 use oncekv_types::{Form, Key, Span};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -13,12 +13,12 @@ const KEYS: usize = 60;
 
 fn share(rig: &mut Rig, from: usize, to: usize) {
     let (lent, old) = (rig.record(&key(from)), rig.store.view().item(&key(to)).unwrap());
-    rig.store.share((&key(from), &lent), &key(to), old.as_ref(), lent.item.clone(), None);
+    rig.store.share((&key(from), &lent), &key(to), old.as_ref(), lent.item.clone(), None).unwrap();
 }
 
 fn delete(rig: &mut Rig, number: usize) {
     let old = rig.record(&key(number));
-    rig.store.delete(&key(number), &old);
+    rig.store.delete(&key(number), &old).unwrap();
 }
 
 /// Puts, copies, moves and deletes, with cleanup in between.
@@ -29,7 +29,7 @@ fn churn(rig: &mut Rig, rng: &mut StdRng, steps: usize) {
         match (source.filter(|_| from != to), rng.random_range(0..20)) {
             (Some(_), 0..8) => share(rig, from, to),
             (Some(taken), 8..11) => {
-                rig.store.rename((&key(from), &taken), &key(to), old.as_ref(), taken.item.clone(), None)
+                rig.store.rename((&key(from), &taken), &key(to), old.as_ref(), taken.item.clone(), None).unwrap()
             }
             (Some(_), 11..13) => delete(rig, from),
             (_, 13) => (0..30).for_each(|_| rig.tick()),
@@ -45,6 +45,29 @@ fn assert_readable(rig: &mut Rig, is_meant: impl Fn(&Key) -> bool) {
     let wanted = Vec::from_iter(records.map(|(key, record)| record.locate(&key)));
     for (blob, value) in wanted.iter().zip(rig.read(wanted.clone())) {
         assert!(value.is_some(), "{blob:?} can't be read");
+    }
+}
+
+#[test]
+fn a_change_that_cannot_look_up_a_blobs_owners_fails_and_is_made_again_after_the_next_start() {
+    for is_copy in [false, true] {
+        let mut rig = Rig::new(Settings::new(24 * MIB));
+        assert!(rig.put([1], 30_000));
+        share(&mut rig, 1, 2);
+        rig.checkpoint();
+        let record = rig.record(&key(1));
+        let change = |rig: &mut Rig| match is_copy {
+            true => rig.store.share((&key(1), &record), &key(3), None, record.item.clone(), None),
+            false => rig.store.delete(&key(1), &record),
+        };
+        LOOKUPS_FAIL.set(true);
+        assert!(matches!(change(&mut rig), Err(DiskError::IndexDamaged(_))));
+        LOOKUPS_FAIL.set(false);
+        rig.reopen().unwrap();
+        change(&mut rig).unwrap();
+        assert!(rig.put(10..20, 30_000));
+        rig.checkpoint();
+        assert_readable(&mut rig, |_| true);
     }
 }
 
@@ -89,7 +112,7 @@ fn with_many_owners(owners: usize, note_bytes: usize) -> Rig {
         let lent = rig.record(&key(1));
         let mut item = lent.item.clone();
         item.attributes.insert("note".into(), "n".repeat(note_bytes));
-        rig.store.share((&key(1), &lent), &key(number), None, item, None);
+        rig.store.share((&key(1), &lent), &key(number), None, item, None).unwrap();
     }
     rig.checkpoint();
     rig

@@ -28,7 +28,7 @@ fn deleting_from_a_disk_full_of_packed_values_makes_room_though_no_block_is_all_
     // A leader stops before the disk is quite full, which leaves this much to move values to.
     let deleted = (0..batches * 32).filter(|&number| number % 2 == 1 || number < 512);
     for key in deleted.map(key) {
-        rig.store.delete(&key, &rig.record(&key));
+        rig.store.delete(&key, &rig.record(&key)).unwrap();
     }
     for number in 0..50 {
         let stored = (0..600).any(|_| {

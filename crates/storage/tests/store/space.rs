@@ -98,7 +98,7 @@ fn overwrites_after_a_mass_delete_make_cleanup_move_next_to_nothing() {
     (0..10).for_each(|_| _ = overwrite(&mut rig, 0));
     for gone in (0..KEYS).step_by(5).map(key) {
         let record = rig.record(&gone);
-        rig.store.delete(&gone, &record);
+        rig.store.delete(&gone, &record).unwrap();
     }
     let used_bytes = rig.store.metrics().used_bytes;
     (0..300).for_each(|_| rig.tick());

@@ -49,7 +49,7 @@ impl Remains {
             let Some(old) = view.item(&key)? else { continue };
             let mut item = old.item.clone();
             item.stamped.iter_mut().for_each(|stamped| stamped.shares_date = true);
-            store.put(&key, Some(&old), item, old.as_of, Place::default());
+            store.put(&key, Some(&old), item, old.as_of, Place::default())?;
         }
         let date = |(_, key): &(u64, Key)| Ok(view.item(key)?.map(|record| record.item.modified_unix_ms));
         Ok(doubted.iter().map(date).collect::<Result<Vec<_>>>()?.into_iter().flatten().min())

@@ -394,7 +394,7 @@ pub const BUGS: [Bug; 92] = [
             "crates/node/src/replicas/force.rs",
             "for key in store.needing_repair(span, usize::MAX)? {",
             "let first = store.view().items(span).flatten().next();
-            first.into_iter().for_each(|(key, record)| store.delete(&key, &record));
+            first.into_iter().try_for_each(|(key, record)| store.delete(&key, &record))?;
             for key in store.needing_repair(span, usize::MAX)? {",
         ),
     },
