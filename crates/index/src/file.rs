@@ -149,7 +149,8 @@ impl TableFile {
     }
 
     fn loss(&self, image: &Image) -> DiskError {
-        if self.writable {
+        // A device that refuses may only have dropped out.
+        if self.writable && !image.refused {
             mark::set(&*self.files, &self.path.with_file_name(""), self.layout.table);
         }
         let (path, pages) = (self.path.display(), image.lost.len());

@@ -55,6 +55,7 @@ fn a_change_that_cannot_look_up_a_blobs_owners_fails_and_is_made_again_after_the
         assert!(rig.put([1], 30_000));
         share(&mut rig, 1, 2);
         rig.checkpoint();
+        rig.reopen().unwrap();
         let record = rig.record(&key(1));
         let change = |rig: &mut Rig| match is_copy {
             true => rig.store.share((&key(1), &record), &key(3), None, record.item.clone(), None),
