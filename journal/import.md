@@ -48,7 +48,7 @@ own client, and signs with the arithmetic by which the S3 API checks signatures.
 | oncekv | A page has its markers after its versions, and dates have whole seconds. Values from the HTTP API have ETags that are not hexadecimal | It asks what follows each marker, unless the dates or the page show the order. Such an ETag is replaced, and counted |
 | SeaweedFS 4.18 | That question needs a prefix. A `HEAD` of a part gives the whole size. A null version is always "the latest". A folder's object is both deleted and readable | A prefix; a `GET`; a `HEAD` of the object decides; it is left out |
 
-Amazon S3 has not been tried. Its documents say that a get counts tags only for a key that may read them, so the import asks for tags until it has had one answer.
+Amazon S3 has not been tried. Its documents say that a get counts tags only for a key that may read them, so the import asks for every version's tags.
 
 ## Cost
 

@@ -23,7 +23,8 @@ const MAX_OFFSET: u64 = u64::MAX / 2;
 pub struct CopiedRules {
     /// Of the prefix itself and of longer ones.
     pub within: Table,
-    pub inherited: PrefixRules,
+    /// `None` if the source has no rules, as in an import. The prefix then inherits from the site that has it.
+    pub inherited: Option<PrefixRules>,
     /// No rule or value has had a greater serial.
     pub serial_floor: u64,
 }
@@ -93,7 +94,7 @@ impl Access {
         rules: &CopiedRules,
     ) -> Result<(), AccessError> {
         let is_valid = |(own, rules): (&String, &PrefixRules)| own.starts_with(prefix) && rules.is_valid();
-        if !rules.within.iter().all(is_valid) || !rules.inherited.is_valid() {
+        if !rules.within.iter().all(is_valid) || !rules.inherited.iter().all(PrefixRules::is_valid) {
             return Err(AccessError::Invalid("a rule is malformed, or lies outside the prefix"));
         }
         let offset = rules.serial_floor.saturating_sub(self.rules.serial().await?).min(MAX_OFFSET);
@@ -177,7 +178,7 @@ fn copied(mut table: Table, prefix: &str, serial_floor: u64) -> CopiedRules {
         own.set_rule(None);
     }
     table.retain(|own, rules| own.starts_with(prefix) && *rules != PrefixRules::default());
-    CopiedRules { within: table, inherited, serial_floor }
+    CopiedRules { within: table, inherited: Some(inherited), serial_floor }
 }
 
 fn replace(table: &mut Table, prefix: &str, rules: &CopiedRules, offset: u64) -> Result<(), AccessError> {
@@ -185,7 +186,7 @@ fn replace(table: &mut Table, prefix: &str, rules: &CopiedRules, offset: u64) ->
     let offset = offset.max(serial_offset(table));
     table.retain(|own, _| !own.starts_with(prefix));
     table.extend(rules.within.iter().map(|(own, rules)| (own.clone(), rules.clone().exported())));
-    let inherited = Some(rules.inherited.clone().exported().into());
+    let inherited = rules.inherited.clone().map(|theirs| theirs.exported().into());
     table.entry(prefix.into()).or_default().copy = Some(CopyLock { inherited, ..lock });
     table.entry(String::new()).or_default().serial_offset = NonZeroU64::new(offset);
     Ok(())

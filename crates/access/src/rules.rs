@@ -67,9 +67,9 @@ impl Expiries {
         let table = &self.0.as_ref()?.records;
         let nearest = (0..=key.len()).rev().filter_map(|end| table.get(key.get(..end)?)).find_map(|rules| {
             let own = rules.rule.and_then(|rule| rule.expire);
-            // The shorter prefixes of a copy are its source's.
-            match &rules.copy {
-                Some(lock) => Some(own.or_else(|| lock.inherited.as_ref()?.rule?.expire)),
+            // The shorter prefixes of a copy are its source's, if that has any.
+            match rules.copy.as_ref().and_then(|lock| lock.inherited.as_ref()) {
+                Some(theirs) => Some(own.or_else(|| theirs.rule?.expire)),
                 None => own.map(Some),
             }
         });

@@ -52,19 +52,24 @@ impl Signer {
     }
 }
 
-/// For an object that a get has answered with these headers. They lack its ETag or its parts' sizes if those can't be kept.
-pub fn attributes(
-    headers: &HeaderMap,
-    tags: Vec<(String, String)>,
-    etag: &str,
-    part_sizes: &[u64],
-) -> Result<Attributes, String> {
+/// The attributes of an object with these tags, that a get has answered with these headers.
+pub fn description(headers: &HeaderMap, tags: Vec<(String, String)>) -> Result<Attributes, String> {
     let described = attributes::from_headers(headers).and_then(|mut described| {
         Tags::new(tags)?.put_into(&mut described);
         attributes::within_limit(described)
     });
-    let mut all = described.map_err(|error| error.message().unwrap_or_default().to_owned())?;
-    all.extend(((1..=MAX_ETAG_BYTES).contains(&etag.len()) && is_plain_etag(etag)).then(|| (ETAG.into(), etag.into())));
+    described.map_err(|error| error.message().unwrap_or_default().to_owned())
+}
+
+/// Adds it and the parts' sizes to a [`description`], unless they can't be kept.
+pub fn add_etag(all: &mut Attributes, etag: Option<&str>, part_sizes: &[u64]) {
+    let etag = etag.filter(|etag| (1..=MAX_ETAG_BYTES).contains(&etag.len()) && is_plain_etag(etag));
+    all.extend(etag.map(|etag| (ETAG.into(), etag.into())));
     all.extend(attributes::list_sizes(part_sizes).filter(|it| !it.is_empty()).map(|text| (PART_SIZES.into(), text)));
-    Ok(all)
+}
+
+/// Whether the two have the same [`description`].
+pub fn has_description(all: &Attributes, other: &Attributes) -> bool {
+    let is_described = |(name, _): &(&str, &str)| ![ETAG, PART_SIZES].contains(name);
+    all.iter().filter(is_described).eq(other.iter().filter(is_described))
 }

@@ -44,7 +44,7 @@ pub struct PrefixRules {
 pub struct CopyLock {
     /// Only for people to read.
     pub source: String,
-    /// What the source's shorter prefixes say of these keys, once its rules have been copied.
+    /// What the source's shorter prefixes say of these keys, once its rules have been copied. An import's source has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inherited: Option<Box<PrefixRules>>,
     /// If a switch has locked its source: the [eras](crate::Point::eras) of that site's notes at the time.

@@ -11,6 +11,9 @@ pub struct CopySettings<Buckets = BTreeMap<String, serde_json::Value>> {
     pub rules: BTreeMap<String, PrefixRules>,
     /// What shorter prefixes say of its keys.
     pub inherited: PrefixRules,
+    /// Only in a request, from format 8: its source has no rules. So `inherited` is ignored, and this site's shorter prefixes go on counting.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub inherits_here: bool,
     /// No rule or value has had a greater serial.
     pub serial_floor: u64,
     /// Those within it, and the one in which it lies if the access key covers that.

@@ -10,18 +10,22 @@ use super::{
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http::{HeaderMap, Method, header::IF_UNMODIFIED_SINCE};
+use http::{
+    HeaderMap, HeaderValue, Method,
+    header::{ACCEPT_ENCODING, IF_UNMODIFIED_SINCE, RANGE},
+};
 use hyper::body::Incoming;
 use md5::{Digest, Md5};
 use oncekv_api::MAX_PARTS;
+use oncekv_s3::elsewhere;
 use oncekv_types::{Attributes, checksum_after};
 use serde::Deserialize;
-use std::{
-    sync::atomic::Ordering::Relaxed,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 const PARTS_AT_ONCE: usize = 8;
+const HAS_CHANGED: &str = "it has changed since it was listed";
+/// The second counts metadata that no header can carry.
+const UNKEPT_HEADERS: [&str; 2] = ["x-amz-website-redirect-location", "x-amz-missing-meta"];
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -86,6 +90,8 @@ pub struct Download {
     pub shares_date: bool,
     /// Its ETag is an MD5, or one of its parts' MD5s.
     pub is_checked: bool,
+    /// A header that stands for something which is not kept.
+    pub lacks: Option<&'static str>,
     /// Of the bytes so far.
     pub checksum: u64,
     listed: Listed,
@@ -121,47 +127,93 @@ async fn part_sizes(source: &Source, name: &str, listed: &Listed) -> Result<Vec<
     Ok(sizes.into_iter().flatten().filter(|_| total == Some(listed.size_bytes)).collect())
 }
 
-/// Amazon counts an object's tags only for a key that may read them. So it also asks for uncounted ones, until that is known.
+/// It always asks. Some stores never count an object's tags in a get, and Amazon does only for a key that may read them.
 async fn tags(source: &Source, name: &str, listed: &Listed, are_counted: bool) -> Result<Vec<(String, String)>> {
-    if !are_counted && source.has_shown_tags.load(Relaxed) {
-        return Ok(Vec::new());
-    }
+    // Not every 400: an expired session gets that too.
+    let has_none = |Refusal { status, code, .. }: &Refusal| {
+        matches!(
+            (status, &**code),
+            (405 | 501, _) | (404, "NoSuchTagSet") | (400, "InvalidArgument" | "NotImplemented")
+        )
+    };
     let tags = match source.get_xml(name, &query(listed, Some(("tagging", ""))), "Tagging").await {
-        Err(error) if !are_counted && matches!(Refusal::status_of(&error), Some(400 | 405 | 501)) => Vec::new(),
+        Err(error) if !are_counted && error.downcast_ref().is_some_and(has_none) => Vec::new(),
         Err(error) if Refusal::status_of(&error).is_some() => bail!(LeftOut(format!("for its tags, {error}"))),
         answer => answer.map(|tagging: Tagging| tagging.tag_set.tags)?,
     };
-    source.has_shown_tags.store(true, Relaxed);
     Ok(tags.into_iter().map(|tag| (tag.key, tag.value)).collect())
 }
 
+fn etag(headers: &HeaderMap) -> &str {
+    header(headers, "etag").trim_matches('"')
+}
+
+/// The headers and tags of the version that a get has answered with these `headers`.
+async fn describe(source: &Source, name: &str, listed: &Listed, headers: &HeaderMap) -> Result<Attributes> {
+    // SeaweedFS lists some empty objects with none.
+    ensure!(listed.etag.is_empty() || etag(headers) == listed.etag, LeftOut::new(HAS_CHANGED));
+    let tags = tags(source, name, listed, !["", "0"].contains(&header(headers, "x-amz-tagging-count"))).await?;
+    Ok(elsewhere::description(headers, tags).map_err(LeftOut)?)
+}
+
+fn taking_gzip(mut headers: HeaderMap) -> HeaderMap {
+    headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+    headers
+}
+
+/// Whether the version still has the headers and tags that are among the `copied` attributes. No listing shows that.
+///
+/// It gets one byte, since some stores answer a `HEAD` with other headers than a get.
+pub async fn is_described_by(source: &Source, name: &str, listed: &Listed, copied: &Attributes) -> Result<bool> {
+    let range = HeaderMap::from_iter((listed.size_bytes > 0).then(|| (RANGE, HeaderValue::from_static("bytes=0-0"))));
+    let headers = if copied.get("content-encoding") == Some("gzip") { taking_gzip(range) } else { range };
+    let (head, mut body) = source.send(Method::GET, name, &query(listed, None), headers).await?.into_parts();
+    // So that its connection can be used again.
+    next_chunk(&mut body).await?;
+    Ok(elsewhere::has_description(copied, &describe(source, name, listed, &head.headers).await?))
+}
+
 impl Download {
-    pub async fn begin(source: &Source, name: &str, listed: Listed, trusts_etags: bool) -> Result<Self> {
+    pub async fn begin(source: &Source, name: &str, mut listed: Listed, trusts_etags: bool) -> Result<Self> {
         let (part_sizes, own) = (part_sizes(source, name, &listed).await?, query(&listed, None));
+        let get = |headers| source.send(Method::GET, name, &own, headers);
         let date = httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + Duration::from_millis(listed.unix_ms));
-        let if_date_holds = HeaderMap::from_iter([(IF_UNMODIFIED_SINCE, date.try_into()?)]);
-        let (response, shares_date) = match source.send(Method::GET, name, &own, if_date_holds).await {
-            Err(error) if Refusal::status_of(&error) == Some(412) => {
-                (source.send(Method::GET, name, &own, HeaderMap::new()).await?, true)
-            }
-            response => (response?, false),
-        };
+        let (mut response, shares_date) =
+            match get(HeaderMap::from_iter([(IF_UNMODIFIED_SINCE, date.try_into()?)])).await {
+                Err(error) if Refusal::status_of(&error) == Some(412) => (get(HeaderMap::new()).await?, true),
+                response => (response?, false),
+            };
+        // Some stores unpack gzip for a client that doesn't take it, and others pack anything for one that does.
+        if header(response.headers(), "content-length").parse() != Ok(listed.size_bytes) {
+            response = get(taking_gzip(HeaderMap::new())).await?;
+        }
         let (http::response::Parts { headers, .. }, body) = response.into_parts();
         let size_bytes = header(&headers, "content-length").parse().unwrap_or(listed.size_bytes);
-        ensure!(
-            (header(&headers, "etag").trim_matches('"'), size_bytes) == (&*listed.etag, listed.size_bytes),
-            LeftOut::new("it has changed since it was listed")
-        );
-        let tags = tags(source, name, &listed, !["", "0"].contains(&header(&headers, "x-amz-tagging-count"))).await?;
-        let attributes =
-            oncekv_s3::elsewhere::attributes(&headers, tags, &listed.etag, &part_sizes).map_err(LeftOut)?;
+        ensure!(size_bytes == listed.size_bytes, LeftOut::new(HAS_CHANGED));
+        let mut attributes = describe(source, name, &listed, &headers).await?;
+        listed.etag = etag(&headers).into();
+        let is_md5 = |text: &str| hex::decode(text).is_ok_and(|digest| digest.len() == Md5::output_size());
         let digest = listed.etag.split_once('-').filter(|_| !part_sizes.is_empty()).map_or(&*listed.etag, |it| it.0);
         // With a key service, Amazon's ETags only look like MD5s.
-        let is_checked = trusts_etags
-            && hex::decode(digest).is_ok_and(|digest| digest.len() == Md5::output_size())
-            && !header(&headers, "x-amz-server-side-encryption").starts_with("aws:kms");
+        let is_checked =
+            trusts_etags && is_md5(digest) && !header(&headers, "x-amz-server-side-encryption").starts_with("aws:kms");
+        // Clients check an object against such an ETag.
+        let kept = Some(&*listed.etag).filter(|etag| is_checked || !is_md5(etag));
+        elsewhere::add_etag(&mut attributes, kept, &part_sizes);
         let hasher = is_checked.then(|| Hasher::new(&part_sizes));
-        Ok(Self { attributes, part_sizes, shares_date, is_checked, checksum: 0, listed, body, read_bytes: 0, hasher })
+        let lacks = UNKEPT_HEADERS.into_iter().find(|name| headers.contains_key(*name));
+        Ok(Self {
+            attributes,
+            part_sizes,
+            shares_date,
+            is_checked,
+            lacks,
+            checksum: 0,
+            listed,
+            body,
+            read_bytes: 0,
+            hasher,
+        })
     }
 
     /// `None` after its last byte.

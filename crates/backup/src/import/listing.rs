@@ -1,16 +1,16 @@
 //! Lists the source's objects, each with all its versions in their true order.
 //!
-//! It relies on no order of keys, since some stores list folder by folder.
+//! It relies on no order of keys, since some stores list folder by folder. Those may skip keys, so absence from a listing proves nothing.
 
 use super::{
     LeftOut, persist,
-    source::{Refusal, Source, header},
+    source::{Broken, Refusal, Source, header},
 };
 use anyhow::{Context, Result, ensure};
 use http::{HeaderMap, Method};
 use itertools::Itertools;
 use oncekv_types::{LATEST_UNIX_MS, MAX_VERSIONS, Versioning};
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use std::{collections::BTreeMap, sync::Arc};
 use time::{OffsetDateTime, format_description::well_known::Rfc3339};
 
@@ -51,6 +51,7 @@ enum Field {
     NextContinuationToken(String),
     NextKeyMarker(String),
     NextVersionIdMarker(String),
+    Error(IgnoredAny),
     #[serde(other)]
     Other,
 }
@@ -97,20 +98,22 @@ async fn page(
     source: &Source,
     has_versions: bool,
     from: &Marker,
-    prefix: &str,
-    most: &str,
+    scope: &[(&str, &str)],
 ) -> Result<(Vec<(String, Listed)>, Option<Marker>)> {
     let (kind, root) =
         if has_versions { (("versions", ""), "ListVersionsResult") } else { (("list-type", "2"), "ListBucketResult") };
-    let markers = [
-        ("prefix", prefix),
-        ("continuation-token", &*from.token),
-        ("key-marker", &from.key),
-        ("version-id-marker", &from.id),
-    ];
-    let query = [kind, ("encoding-type", "url"), ("max-keys", most)].into_iter();
+    let markers = [("continuation-token", &*from.token), ("key-marker", &from.key), ("version-id-marker", &from.id)];
+    let query = [kind, ("encoding-type", "url")].into_iter().chain(scope.iter().copied());
     let query = Vec::from_iter(query.chain(markers.into_iter().filter(|(_, text)| !text.is_empty())));
-    let Page { fields } = persist(|| source.get_xml("", &query, root)).await?;
+    let read = async || {
+        let Page { fields } = source.get_xml("", &query, root).await?;
+        // A 200 may be followed by a failure.
+        let is_whole = fields.iter().any(|it| matches!(it, Field::IsTruncated(_)))
+            && !fields.iter().any(|it| matches!(it, Field::Error(_)));
+        ensure!(is_whole, Broken("a page of its listing has an error, or doesn't say whether more follow".into()));
+        Ok(fields)
+    };
+    let fields = persist(read).await?;
     let is_escaped = fields.iter().any(|field| matches!(field, Field::EncodingType(kind) if kind == "url"));
     let name = |text: String| match is_escaped {
         true => oncekv_api::decode_text(&text.replace('+', " ")).with_context(|| format!("the source lists {text:?}")),
@@ -137,7 +140,7 @@ async fn page(
             Field::NextContinuationToken(token) => next.token = token,
             Field::NextKeyMarker(key) => next.key = name(key)?,
             Field::NextVersionIdMarker(id) => next.id = id,
-            Field::EncodingType(_) | Field::Other => {}
+            Field::EncodingType(_) | Field::Error(_) | Field::Other => {}
         }
     }
     ensure!(!is_truncated || (next != *from && next != Marker::default()), "the source's listing does not advance");
@@ -147,6 +150,8 @@ async fn page(
 pub struct Listing {
     source: Arc<Source>,
     has_versions: bool,
+    /// It has only names that begin so, and have no further slash.
+    near: Option<String>,
     from: Marker,
     /// The objects with which the last page may have ended. One may have more versions.
     unfinished: Objects,
@@ -154,12 +159,14 @@ pub struct Listing {
 
 impl Listing {
     pub fn new(source: Arc<Source>, has_versions: bool) -> Self {
-        Self { source, has_versions, from: Marker::default(), unfinished: Objects::new() }
+        Self { source, has_versions, near: None, from: Marker::default(), unfinished: Objects::new() }
     }
 
     /// Also gives the rest, if there is any.
     pub async fn next(self) -> Result<(Objects, Option<Self>)> {
-        let (entries, next) = page(&self.source, self.has_versions, &self.from, "", "1000").await?;
+        let near = self.near.iter().flat_map(|name| [("prefix", &**name), ("delimiter", "/")]);
+        let scope = Vec::from_iter(near.chain([("max-keys", "1000")]));
+        let (entries, next) = page(&self.source, self.has_versions, &self.from, &scope).await?;
         // MinIO adds notes of its own to the next page's marker, so that does not name the object.
         let (mut objects, mut last_of_kind) = (self.unfinished, BTreeMap::new());
         if entries.is_empty()
@@ -178,11 +185,29 @@ impl Listing {
     }
 }
 
-/// Empty if there is no such object, as for a marker.
-async fn current_etag(source: &Source, name: &str) -> Result<String> {
+/// The versions of an object that a listing has lacked. There are none only if the source says that it has no such object.
+pub async fn ask_for(source: &Arc<Source>, has_versions: bool, name: &str) -> Result<Vec<Listed>> {
+    let (mut page, mut rest) =
+        Listing { near: Some(name.into()), ..Listing::new(source.clone(), has_versions) }.next().await?;
+    // Its versions come before longer names, and may fill pages.
+    while let Some(more) = rest.filter(|rest| rest.unfinished.contains_key(name)) {
+        (page, rest) = more.next().await?;
+    }
+    if let Some(versions) = page.remove(name) {
+        return Ok(versions);
+    }
+    ensure!(
+        persist(|| current_etag(source, name)).await?.is_none(),
+        LeftOut::new("the source has it, but doesn't list its versions")
+    );
+    Ok(Vec::new())
+}
+
+/// `None` if there is no such object, as for a marker.
+async fn current_etag(source: &Source, name: &str) -> Result<Option<String>> {
     match source.send(Method::HEAD, name, &[], HeaderMap::new()).await {
-        Err(error) if Refusal::status_of(&error) == Some(404) => Ok(String::new()),
-        head => Ok(header(head?.headers(), "etag").trim_matches('"').into()),
+        Err(error) if Refusal::status_of(&error) == Some(404) => Ok(None),
+        head => Ok(Some(header(head?.headers(), "etag").trim_matches('"').into())),
     }
 }
 
@@ -198,7 +223,12 @@ pub async fn in_order(source: &Source, name: &str, mut all: Vec<Listed>) -> Resu
         let markers = Vec::from_iter(all.extract_if(.., |it| it.is_marker));
         for marker in markers.into_iter().rev() {
             let from = Marker { key: name.into(), id: marker.id.clone().unwrap_or_default(), ..Marker::default() };
-            let place = match page(source, true, &from, name, "1").await?.0.first().filter(|(key, _)| key == name) {
+            let place = match page(source, true, &from, &[("prefix", name), ("max-keys", "1")])
+                .await?
+                .0
+                .first()
+                .filter(|(key, _)| key == name)
+            {
                 Some((_, older)) => all.iter().position(|it| it.id == older.id).ok_or(LeftOut::new(UNCLEAR))?,
                 None => all.len(),
             };
@@ -209,8 +239,10 @@ pub async fn in_order(source: &Source, name: &str, mut all: Vec<Listed>) -> Resu
         ensure!(all.is_sorted_by(fits_dates), LeftOut::new(UNCLEAR));
     }
     // SeaweedFS also calls a null version the latest.
-    let is_latest = all[0].is_latest
-        && (!all[1..].iter().any(|it| it.is_latest) || persist(|| current_etag(source, name)).await? == all[0].etag);
+    let [newest, older @ ..] = &all[..] else { return Ok(all) };
+    let is_latest = newest.is_latest
+        && (!older.iter().any(|it| it.is_latest)
+            || persist(|| current_etag(source, name)).await? == (!newest.is_marker).then(|| newest.etag.clone()));
     ensure!(is_latest && all.iter().map(|it| &it.id).all_unique(), LeftOut::new(UNCLEAR));
     all.reverse();
     Ok(all)

@@ -57,6 +57,7 @@ pub fn lock(site: &Site<Http>, mark: &str) -> Result<Feed<Http>> {
 
 /// Adds the bucket if it is missing, and the source's versioning unless it keeps as much already.
 pub fn add_bucket(settings: &mut CopySettings, name: &str, versioning: Option<Versioning>, now_unix_ms: u64) {
+    settings.inherits_here = true;
     let bucket = settings.buckets.entry(name.into()).or_insert_with(|| json!({ "created_unix_ms": now_unix_ms }));
     let (Some(versioning), Some(created_unix_ms)) = (versioning, bucket["created_unix_ms"].as_u64()) else { return };
     bucket["has_rules"] = true.into();

@@ -27,7 +27,7 @@ use oncekv_command::{
 };
 use oncekv_types::Format;
 use rounds::Rounds;
-use source::{Broken, Refusal, Source};
+use source::Source;
 use std::{fmt, num::NonZeroU16, path::PathBuf, sync::Arc, time::SystemTime};
 use transfer::Transfer;
 
@@ -49,7 +49,7 @@ pub struct Options {
     /// are left out, and the bucket stays read-only
     #[arg(long)]
     overwrite: bool,
-    /// Also read what earlier imports have copied from both stores, and compare its bytes, headers and tags
+    /// Also read what earlier imports have copied from both stores, and compare its bytes
     #[arg(long)]
     verify: bool,
     /// Don't check bytes against their ETags, for a store whose ETags only look like MD5s
@@ -88,6 +88,8 @@ struct Report {
     removed: u64,
     /// Objects.
     left_out: u64,
+    /// Objects that the source has, and that its first listing lacked.
+    skipped: u64,
 }
 
 impl Report {
@@ -101,6 +103,7 @@ impl Report {
         self.present += other.present;
         self.removed += other.removed;
         self.left_out += other.left_out;
+        self.skipped += other.skipped;
     }
 }
 
@@ -125,9 +128,7 @@ impl fmt::Display for Report {
 
 /// Repeats the work after a failure of either store that may pass.
 async fn persist<T, F: Future<Output = Result<T>>>(mut work: impl FnMut() -> F) -> Result<T> {
-    let may_pass = |error: &anyhow::Error| {
-        threads::may_pass(error) || error.is::<Broken>() || error.downcast_ref().is_some_and(Refusal::may_pass)
-    };
+    let may_pass = |error: &anyhow::Error| threads::may_pass(error) || source::may_pass(error);
     for pause in threads::pauses() {
         match work().await {
             Err(error) if may_pass(&error) => warn(format_args!("trying again: {error:#}")),
@@ -156,8 +157,8 @@ impl Options {
         // So that a wrong endpoint or key shows before the bucket is locked.
         let begin = || {
             let format = wait(cluster.client.status())?.formats().active;
-            ensure!(format >= Format::SEVENTH, "it needs a healthy cluster that has run `finish-upgrade`");
-            let versioning = wait(persist(|| listing::versioning(&source)))?;
+            ensure!(format >= Format::EIGHTH, "it needs a healthy cluster that has run `finish-upgrade`");
+            let versioning = wait(persist(|| listing::versioning(&source))).context("GetBucketVersioning failed")?;
             let first = wait(Listing::new(source.clone(), versioning.is_some()).next())?;
             Ok((versioning, first, lock::lock(&site, &mark)?))
         };
@@ -167,10 +168,17 @@ impl Options {
             lock::add_bucket(&mut settings, name, versioning, began_unix_ms);
             threads::retrying_as("trying again", || Ok(wait(feed.seal(mark.clone(), Some(&settings)))?))?;
             let (rules, bar) = (restore::in_force(&prefix, &settings), progress(rounds::PROGRESS));
-            let transfer = Transfer { options: self, source, client: &cluster.client, rules, bar };
+            let transfer = Transfer {
+                options: self,
+                source,
+                has_versions: versioning.is_some(),
+                client: &cluster.client,
+                rules,
+                bar,
+            };
             let report = Rounds::new(&transfer, &mut feed, &prefix, &mark).copy_all(first)?;
             // One write of a client would end all further imports.
-            if !self.standby && report.left_out == 0 {
+            if !self.standby && report.left_out == 0 && report.skipped == 0 {
                 // A client may have read a value at the source that was written after its listing.
                 restore::persist(|| feed.doubt_dates_since(began_unix_ms))?;
                 restore::persist(|| feed.promote())?;
@@ -180,11 +188,17 @@ impl Options {
         let report = import().context("the bucket takes no writes until this is run again")?;
         let state = if self.standby { ". The bucket is read-only until an import without --standby" } else { "" };
         cluster.report(report, format_args!("Imported {report}{state}"))?;
+        let promote = format!("`oncekv mirror {prefix} --to {} --promote`", cluster.endpoints()[0]);
         ensure!(
             report.left_out == 0,
-            "left out {}, so the bucket stays read-only. Run this again, or go on without them: `oncekv mirror {prefix} --to {} --promote`",
+            "left out {}, so the bucket stays read-only. Run this again, or go on without them: {promote}",
             counted(report.left_out, "object"),
-            cluster.endpoints()[0]
+        );
+        ensure!(
+            self.standby || report.skipped == 0,
+            "the source's listing skipped {}, which are here now. But it may have skipped others, such as deleted objects that \
+             still have versions, so the bucket stays read-only. Stop the source's writes and run this again, or go on: {promote}",
+            counted(report.skipped, "object"),
         );
         Ok(())
     }

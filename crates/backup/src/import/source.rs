@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use http::{HeaderMap, Method, Request, Response, Uri};
+use http::{HeaderMap, Method, Request, Response, Uri, header::ACCEPT_ENCODING};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::body::Incoming;
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
@@ -16,7 +16,7 @@ use oncekv_api::encode;
 use oncekv_s3::elsewhere::Signer;
 use rustls::{ClientConfig, RootCertStore};
 use serde::{Deserialize, de::DeserializeOwned};
-use std::{env, error::Error, fs, sync::atomic::AtomicBool, time::Duration};
+use std::{env, error::Error, fs, time::Duration};
 
 /// For an answer's head, a page of a listing, and each chunk of a value.
 const SILENCE: Duration = Duration::from_secs(120);
@@ -26,7 +26,7 @@ const MAX_XML_BYTES: usize = 16 << 20;
 /// No whole answer came. Another attempt may get one.
 #[derive(Debug, thiserror::Error)]
 #[error("the source: {0}")]
-pub struct Broken(String);
+pub struct Broken(pub String);
 
 #[derive(Debug, Default, Deserialize, thiserror::Error)]
 #[error("the source answered {status} {code}{}{message}", if message.is_empty() { "" } else { ": " })]
@@ -34,12 +34,12 @@ pub struct Broken(String);
 pub struct Refusal {
     #[serde(skip)]
     pub status: u16,
-    code: String,
+    pub code: String,
     message: String,
 }
 
 impl Refusal {
-    pub fn may_pass(&self) -> bool {
+    fn may_pass(&self) -> bool {
         matches!(self.status, 408 | 429 | 500 | 502..)
     }
 
@@ -49,13 +49,16 @@ impl Refusal {
     }
 }
 
+/// Whether it is a failure of the source that may not happen again.
+pub fn may_pass(error: &anyhow::Error) -> bool {
+    error.is::<Broken>() || error.downcast_ref().is_some_and(Refusal::may_pass)
+}
+
 pub struct Source {
     client: Client<HttpsConnector<HttpConnector>, Empty<Bytes>>,
     /// The store's scheme and host, and the bucket.
     pub url: String,
     signer: Signer,
-    /// It has answered a request for tags, or has none at all.
-    pub has_shown_tags: AtomicBool,
 }
 
 fn variable(name: &str) -> Option<String> {
@@ -120,7 +123,6 @@ impl Source {
             client: Client::builder(TokioExecutor::new()).build(connector.enable_http1().wrap_connector(tcp)),
             url: format!("{scheme}://{host}/{}", encode(bucket)),
             signer: Signer { key_id, secret, session_token: variable("AWS_SESSION_TOKEN"), region },
-            has_shown_tags: false.into(),
         })
     }
 
@@ -137,9 +139,12 @@ impl Source {
         let url = format!("{}{slash}{}{mark}{}", self.url, encode(name), Vec::from_iter(pairs).join("&"));
         let (mut head, body) = Request::builder().method(method).uri(url).body(Empty::new())?.into_parts();
         head.headers = headers;
+        // Some stores change it on its way in, so it is not signed.
+        let codings = head.headers.remove(ACCEPT_ENCODING);
         self.signer
             .sign(&mut head, b"")
             .context("a variable that begins with AWS_ has a character that no header may")?;
+        head.headers.extend(codings.map(|it| (ACCEPT_ENCODING, it)));
         let response = unless_silent(self.client.request(Request::from_parts(head, body))).await?;
         if response.status().is_success() {
             return Ok(response);

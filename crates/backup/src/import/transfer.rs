@@ -2,11 +2,11 @@
 
 use super::{
     LeftOut, Options, Report,
-    download::Download,
+    download::{Download, is_described_by},
     listing::{self, Listed},
     persist,
     plan::{Step, plan},
-    source::{Refusal, Source},
+    source::{self, Refusal, Source},
 };
 use crate::{restore::check_staged, site::Http};
 use anyhow::{Context, Result, ensure};
@@ -15,7 +15,7 @@ use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use oncekv_api::copy::MAX_ROWS;
 use oncekv_client::{Client, MAX_OBJECT_BYTES};
-use oncekv_command::output::counted;
+use oncekv_command::output::{counted, warn};
 use oncekv_copy::{Feed, ListedRow, StagedRow};
 use oncekv_types::{
     Content, FirstWritten, GivenDate, Key, MAX_VALUE_BYTES, Order, PART_SIZES, Row, Rules, S3_ETAG, Value, Version,
@@ -65,6 +65,7 @@ pub fn digest(order: Option<Order>, row: &Row) -> u64 {
 pub struct Transfer<'a> {
     pub options: &'a Options,
     pub source: Arc<Source>,
+    pub has_versions: bool,
     pub client: &'a Client,
     /// Those that will hold for the bucket.
     pub rules: Rules,
@@ -93,8 +94,10 @@ impl Transfer<'_> {
     /// If it fails, some of the key's rows may have been staged, and `done` says so.
     pub async fn stage(&self, feed: &Feed<Http>, object: Object, done: &mut Done) -> Result<()> {
         let Object { name, key, theirs, own } = object;
-        let plan = plan(&name, listing::in_order(&self.source, &name, theirs).await.map_err(as_left_out)?, own);
-        let lost = || format!("it would lose {} that an earlier import gave it", counted(plan.lost as u64, "version"));
+        let plan = plan(&name, listing::in_order(&self.source, &name, theirs).await?, own);
+        let why = if plan.steps.is_empty() { "the source no longer has it, and " } else { "" };
+        let lost =
+            || format!("{why}it would lose {} that an earlier import gave it", counted(plan.lost as u64, "version"));
         ensure!(plan.lost == 0 || self.options.overwrite, LeftOut(lost() + "; see --overwrite"));
         done.report.removed += plan.lost as u64;
         let removal = |order| StagedRow { key: key.clone(), order, row: None, content: None };
@@ -103,7 +106,7 @@ impl Transfer<'_> {
             let mut staged = StagedRow { key: key.clone(), order, row: Some(row.clone()), content: None };
             let is_sound = async |own| persist(|| self.is_sound(feed, &name, &listed, own)).await;
             let is_in_place = match &own {
-                Some(own) if is_sound(own).await.map_err(as_left_out)? => {
+                Some(own) if is_sound(own).await? => {
                     staged.row = Some(Row { replaced_unix_ms: row.replaced_unix_ms, ..own.row.clone() });
                     done.report.present += 1;
                     own.order == order
@@ -116,7 +119,7 @@ impl Transfer<'_> {
                     let is_large = listed.size_bytes > MAX_VALUE_BYTES as u64;
                     done.has_staged |= is_large;
                     let copy = || self.copy(feed, &name, &listed, staged.clone());
-                    let (copied, checksum, is_checked) = persist(copy).await.map_err(as_left_out)?;
+                    let (copied, checksum, is_checked) = persist(copy).await?;
                     staged = copied;
                     done.copied.push(Copied { key: key.clone(), version: row.version, checksum });
                     let has_etag = staged.row.iter().any(|row| row.attributes.contains_key(S3_ETAG));
@@ -144,13 +147,16 @@ impl Transfer<'_> {
     /// Whether the row may stay as it is.
     async fn is_sound(&self, feed: &Feed<Http>, name: &str, listed: &Listed, own: &ListedRow) -> Result<bool> {
         let is_whole = feed.is_whole(own).await?;
-        if !is_whole || !self.options.verify || listed.is_marker {
+        // The run that unlocks the bucket is the last that can bring a change.
+        if !is_whole || (self.options.standby && !self.options.verify) || listed.is_marker {
             return Ok(is_whole);
         }
-        let download = self.download(name, listed).await?;
-        let has_attributes = download.attributes == own.row.attributes;
-        let checksum = read_all(download, self.bar.clone(), |_| async { true }).await?;
-        let is_same = has_attributes && self.checksum(&own.key, own.row.version).await? == Some(checksum);
+        let has_attributes = is_described_by(&self.source, name, listed, &own.row.attributes).await?;
+        let mut is_same = has_attributes;
+        if is_same && self.options.verify {
+            let checksum = read_all(self.download(name, listed).await?, self.bar.clone(), |_| async { true }).await?;
+            is_same = self.checksum(&own.key, own.row.version).await? == Some(checksum);
+        }
         let what = if has_attributes { "bytes" } else { "tags or headers" };
         ensure!(is_same || self.options.overwrite, LeftOut(format!("its {what} differ here; see --overwrite")));
         Ok(is_same)
@@ -165,6 +171,9 @@ impl Transfer<'_> {
         mut staged: StagedRow,
     ) -> Result<(StagedRow, u64, bool)> {
         let (download, row) = (self.download(name, listed).await?, staged.row.as_mut().expect("it is no removal"));
+        if let Some(header) = download.lacks {
+            self.bar.suspend(|| warn(format_args!("{name:?} comes without what its {header} stands for")));
+        }
         (row.attributes, row.shares_date) = (download.attributes.clone(), row.shares_date || download.shares_date);
         row.rules =
             self.rules.serial_for(&staged.key, FirstWritten::of(&row.attributes, GivenDate::new(listed.unix_ms)));
@@ -208,14 +217,23 @@ impl Transfer<'_> {
         );
         Ok(())
     }
+
+    /// Why the others go on without an object whose work has failed so, unless none can.
+    ///
+    /// The source may refuse one object, as for an archived one. It may also fail at it every time, while it answers otherwise.
+    pub async fn blame(&self, key: &Key, error: anyhow::Error) -> Result<LeftOut> {
+        let is_its_own = error.is::<LeftOut>()
+            || Refusal::status_of(&error).is_some()
+            || (source::may_pass(&error) && listing::versioning(&self.source).await.is_ok());
+        if is_its_own {
+            Ok(LeftOut(error.to_string()))
+        } else {
+            Err(error.context(format!("can't import {:?}", key.name())))
+        }
+    }
 }
 
-/// The source may refuse one object and not the others, as for an archived one.
-fn as_left_out(error: anyhow::Error) -> anyhow::Error {
-    if Refusal::status_of(&error).is_some() { LeftOut(error.to_string()).into() } else { error }
-}
-
-pub async fn flush(feed: &Feed<Http>, pending: &mut Vec<StagedRow>, done: &mut Done) -> Result<()> {
+async fn flush(feed: &Feed<Http>, pending: &mut Vec<StagedRow>, done: &mut Done) -> Result<()> {
     for rows in std::mem::take(pending).chunks(MAX_ROWS) {
         done.has_staged = true;
         let outcomes = persist(async || Ok(feed.stage(rows).await?)).await?;

@@ -1,5 +1,8 @@
 //! An import gives a bucket all that S3 shows of its source's, and takes nothing from it unasked. The source is another cluster.
 
+mod rules;
+mod sources;
+
 use crate::{
     harness::{Cluster, Ran, awkward_keys, until},
     http::{Answer, Node, exchange},
@@ -264,8 +267,12 @@ fn an_object_that_fails_its_check_is_left_out_with_all_its_versions() {
     assert_eq!((shown(&target).len(), target.run("get docs/has-no-md5").text()), (1, "1"));
     let report: Value = serde_json::from_slice(&ran.out).unwrap();
     assert_eq!(["versions", "without_md5", "new_etags"].map(|it| &report[it]), [1, 1, 1]);
-    assert_eq!(import(&target, &url(&source), "--no-md5").json()["without_md5"], 6);
-    assert_eq!(shown(&target)[3..], shown(&source)[3..]);
+    let report = import(&target, &url(&source), "--no-md5").json();
+    assert_eq!(["without_md5", "new_etags"].map(|it| &report[it]), [6, 6]);
+    let [mut here, mut there] = [&target, &source].map(shown);
+    assert!(here.iter().all(|it| it[2][0].as_str().unwrap().ends_with("-1\"")), "an ETag passes for an MD5: {here:?}");
+    here.iter_mut().chain(&mut there).for_each(|it| it[2][0] = Value::Null);
+    assert_eq!(here[3..], there[3..]);
 }
 
 #[test]
@@ -321,8 +328,10 @@ fn it_goes_on_where_it_was_killed_and_outlasts_failures_of_its_source() {
         2 | 20 => Verdict::CutAfter(100),
         _ => Verdict::Pass,
     });
-    let report = import(&target, &relay.url, "").json();
+    let report = import(&target, &relay.url, "--standby").json();
     assert_eq!(["present", "versions"].map(|it| &report[it]), [260, 3 * 260 + 1]);
+    relay.set(|_| Verdict::Pass);
+    assert_eq!(import(&target, &relay.url, "").json()["versions"], 0);
     let rows = |site: &Cluster| {
         let lines = site.node(1).get("/v1/scan?prefix=docs/&versions=true&attributes=true").lines();
         Vec::from_iter(lines.iter().map(|line| json!([line["key"], line["attributes"]["s3-etag"]])))

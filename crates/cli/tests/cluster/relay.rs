@@ -18,6 +18,8 @@ pub enum Verdict {
     Replace(Option<u16>, Box<dyn FnOnce() + Send>),
     /// The node hears nothing.
     Answer(u16, serde_json::Value),
+    /// The answer, head and body, is text. The client gets what this makes of it.
+    Edit(Box<dyn FnOnce(String) -> String + Send>),
 }
 
 type Rule = Arc<dyn Fn(&str) -> Verdict + Send + Sync>;
@@ -66,13 +68,17 @@ impl Relay {
 fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
     let (mut request, mut line) = (BufReader::new(client.try_clone()?), String::new());
     request.read_line(&mut line)?;
-    let mut replacement = None;
+    let (mut replacement, mut edit) = (None, None);
     let (most_bytes, pause) = match rule(&line) {
         Verdict::Pass => (u64::MAX, None),
         Verdict::CutAfter(bytes) => (bytes, None),
         Verdict::PauseAfter(bytes, run) => (bytes, Some(run)),
         Verdict::Replace(status, run) => {
             replacement = Some((status, run));
+            (0, None)
+        }
+        Verdict::Edit(make) => {
+            edit = Some(make);
             (0, None)
         }
         Verdict::Answer(status, body) => {
@@ -92,6 +98,12 @@ fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
         status
             .iter()
             .try_for_each(|it| write!(client, "HTTP/1.1 {it} \r\nConnection: close\r\nContent-Length: 0\r\n\r\n"))?;
+    }
+    if let Some(edit) = edit {
+        let text = io::read_to_string(answer.get_mut())?;
+        let edited = edit(text.clone());
+        let body_bytes = |text: &str| format!("content-length: {}\r\n", text.split_once("\r\n\r\n").unwrap().1.len());
+        client.write_all(edited.replacen(&body_bytes(&text), &body_bytes(&edited), 1).as_bytes())?;
     }
     if let Some(run) = pause {
         run();

@@ -20,14 +20,15 @@ impl Api {
         let prefix = call.only_prefix()?;
         let read = async || {
             let ((rules, lock), are_unconfirmed) = self.read_rules(&call, self.access.rules_to_copy(&prefix)).await?;
-            let CopiedRules { within: mut rules, mut inherited, serial_floor } = rules;
+            let CopiedRules { within: mut rules, inherited, serial_floor } = rules;
+            let mut inherited = inherited.unwrap_or_default();
             // `recover` may have brought back one that was removed or lengthened.
             if are_unconfirmed {
                 rules.values_mut().chain([&mut inherited]).for_each(|rules| *rules = rules.clone().harmless());
             }
             let buckets = self.buckets.export_for(&call.grant, &prefix).await?;
             let (copy_of, switch_eras) = lock.map_or((None, None), |lock| (Some(lock.source), lock.switch_eras));
-            Ok(CopySettings { rules, inherited, serial_floor, buckets, copy_of, switch_eras })
+            Ok(CopySettings { rules, inherited, inherits_here: false, serial_floor, buckets, copy_of, switch_eras })
         };
         self.counted_json(&call, read).await
     }
@@ -44,7 +45,9 @@ impl Api {
         let (prefix, through) = self.admit_to_copy(&mut call).await?;
         let (body, _reservation) = self.receive(&call, upload).await?;
         let _turn = self.parsing_settings.lock().await;
-        let CopySettings::<Box<RawValue>> { rules, inherited, serial_floor, buckets, .. } = receive::json(&body)?;
+        let CopySettings::<Box<RawValue>> { rules, inherited, inherits_here, serial_floor, buckets, .. } =
+            receive::json(&body)?;
+        let inherited = (!inherits_here).then_some(inherited);
         // It fails unless the prefix is a copy. An unlock that follows writes the buckets again, and so fails their write.
         self.access
             .copy_rules(&*through, &call.grant, &prefix, &CopiedRules { within: rules, inherited, serial_floor })
