@@ -14,7 +14,7 @@ const USAGE: &str = "usage: cargo xtask TASK
   check [ARGUMENTS]  Formatting, lints and every test. Any arguments go to `cargo nextest run`
   quick              The part of that which starts no cluster of processes, to use while you work
   build              All of `check` that compiles: lints, doc tests, the test programs and the last release
-  release NAME       Builds an earlier release, such as 0.6.0, as target/releases/NAME/bin/oncekv
+  release NAME       Builds an earlier release, such as 0.7.0, as target/releases/NAME/bin/oncekv
   guided             Builds target/guided/oncekv by a profile of the usual workloads. It needs `llvm-profdata`
   dist               Packs that build into dist/, as an archive and a wheel. It also needs Python with `venv`
   bugs               Writes the index of journal/bugs";

@@ -132,7 +132,7 @@ impl<T> Write<T> {
 
     /// For a put or a delete: makes the version with this [id](Record::id), and keeps the value that it replaces. It takes an owner's key.
     pub fn restoring_id(self, id: &str) -> Self {
-        self.header(HeaderName::from_static(oncekv_api::RESTORE_ID), id).needing(Format::OLDEST)
+        self.header(HeaderName::from_static(oncekv_api::RESTORE_ID), id).needing(Format::SIXTH)
     }
 
     /// Sends no idempotency key at all. If the write's outcome is unknown, it then fails with
@@ -160,12 +160,12 @@ impl Write<String> {
     /// Named texts to keep with the value: 8 KiB in all. S3's ETag and checksums are dropped from among them.
     pub fn attributes(self, attributes: &Attributes) -> Self {
         let write = self.header(HeaderName::from_static(ATTRIBUTES), &oncekv_api::encode_pairs(attributes));
-        if attributes.contains_key(oncekv_types::EXPIRES) { write.needing(Format::OLDEST) } else { write }
+        if attributes.contains_key(oncekv_types::EXPIRES) { write.needing(Format::SIXTH) } else { write }
     }
 
     /// Has the key deleted after this long, unless it has been put again. An edit keeps the expiry.
     pub fn expires_in(self, time: Period) -> Self {
-        self.header(HeaderName::from_static(oncekv_api::EXPIRES), &time.to_string()).needing(Format::OLDEST)
+        self.header(HeaderName::from_static(oncekv_api::EXPIRES), &time.to_string()).needing(Format::SIXTH)
     }
 
     /// Keeps this time, from 1970 to 9999, as when the value was last modified. One that lies ahead counts as the present.

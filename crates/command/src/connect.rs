@@ -120,12 +120,12 @@ impl Cluster {
         self.client.call_json(method, path, None::<&()>).await
     }
 
-    /// Fails for a cluster that has not finished format 6. Its nodes check less, and say less of what they store.
+    /// Fails for a cluster that has not finished format 7. Its nodes check less, and say less of what they store.
     pub async fn status(&self) -> Result<ClusterStatus> {
         let status = self.client.status().await?;
         ensure!(
             status.nodes.iter().all(|node| !node.up || node.metrics.formats.active >= Format::OLDEST),
-            "the cluster is in a format before 6, so use the `oncekv` command of its own release; see docs/upgrades.md"
+            "the cluster is in a format before 7, so use the `oncekv` command of its own release; see docs/upgrades.md"
         );
         Ok(status)
     }

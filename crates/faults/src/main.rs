@@ -60,7 +60,7 @@ enum Command {
         #[arg(long, value_name = "BINARY")]
         from: PathBuf,
     },
-    /// Kill a release before 0.6.0 under load, and carry on with its folders
+    /// Kill a release before 0.7.0 under load, and carry on with its folders
     Migrate {
         #[arg(long, value_name = "BINARY")]
         from: PathBuf,

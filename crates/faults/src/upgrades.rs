@@ -161,7 +161,7 @@ impl Bench {
         })
     }
 
-    /// From a release before 0.6.0, which is killed under load while it is moving, splitting and catching up. With an
+    /// From a release before 0.7.0, which is killed under load while it is moving, splitting and catching up. With an
     /// even seed, the first start is cut short too, by `kill -9` or, on disks that can, by loss of power.
     pub fn migrate(&self, earlier: &Path) -> Result<()> {
         let interrupts = self.seed.is_multiple_of(2);

@@ -16,7 +16,7 @@ pub fn command(bytes: &[u8]) -> Result<Bytes, Error> {
         return Ok(Bytes::new());
     }
     let Proposal { command, id } = decode(bytes)?;
-    Ok(today::Proposal { command: command.into(), id: id.into(), time: None }.encode(Format::OLDEST))
+    Ok(today::Proposal { command: command.into(), id: id.into(), time: None }.encode(Format::SIXTH))
 }
 
 /// A ballot in today's bytes.

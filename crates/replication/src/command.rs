@@ -191,7 +191,7 @@ pub struct Proposal {
 impl Proposal {
     /// Uses nothing that is later than the `active` format.
     pub fn encode(&self, active: Format) -> Bytes {
-        assert!(active >= Format::OLDEST, "format {active} is not one of ours");
+        assert!(active >= Format::SIXTH, "format {active} is not one of ours");
         format::encode(self)
     }
 

@@ -8,7 +8,8 @@ use oncekv_types::{Format, Formats, Outlook, Release};
 impl Cluster {
     /// Has the node run this release from its next start on, and restarts it if it is up.
     pub fn upgrade(&mut self, node: usize) {
-        (self.shape.settings.release, self.machines[node].settings.release) = (Release::this(), Release::this());
+        let release = Release { oldest_format: self.shape.settings.release.oldest_format, ..Release::this() };
+        (self.shape.settings.release, self.machines[node].settings.release) = (release.clone(), release);
         if self.machines[node].is_up() {
             self.kill(node);
             self.start(node);
@@ -26,7 +27,7 @@ impl Cluster {
 
     /// Has a cluster of an earlier release upgraded at some time during the faults.
     pub(crate) fn draw_upgrade(&mut self) {
-        if self.shape.settings.release != Release::this() {
+        if self.shape.settings.release.newest_format < Format::NEWEST {
             let delay = self.dice.within(ms(500)..self.shape.fault_time);
             self.after(delay, Self::upgrade_amid_faults);
         }
@@ -34,7 +35,7 @@ impl Cluster {
 
     /// Restarts every node with this release, and then asks for its format until all have that.
     fn upgrade_amid_faults(&mut self) {
-        if self.shape.settings.release != Release::this() {
+        if self.shape.settings.release.newest_format < Format::NEWEST {
             self.nodes().for_each(|node| self.upgrade(node));
         }
         if self.is_upgraded() {

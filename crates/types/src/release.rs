@@ -16,7 +16,7 @@ pub struct Format(#[n(0)] pub u16);
 
 impl Format {
     /// The earliest that a running node can be in. A folder from before is raised to it as its node starts.
-    pub const OLDEST: Self = Self::SIXTH;
+    pub const OLDEST: Self = Self::SEVENTH;
     pub const SIXTH: Self = Self(6);
     pub const SEVENTH: Self = Self(7);
     pub const EIGHTH: Self = Self(8);

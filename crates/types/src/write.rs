@@ -131,7 +131,7 @@ impl Write {
         match self.change {
             Change::Put { modified_unix_ms: Some(date), .. } if date.rule_since.is_some() => Format::SEVENTH,
             Change::Stage(_) | Change::Patch(Patch { put: Some(_), .. }) => Format::SEVENTH,
-            _ => Format::OLDEST,
+            _ => Format::SIXTH,
         }
     }
 }

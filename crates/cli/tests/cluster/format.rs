@@ -231,6 +231,11 @@ fn format_6_opens_whole() {
     check_sample(6, include_bytes!("../formats/6.tar.gz"));
 }
 
+#[test]
+fn format_7_opens_whole() {
+    check_sample(7, include_bytes!("../formats/7.tar.gz"));
+}
+
 fn new_archive() -> tar::Builder<GzEncoder<Vec<u8>>> {
     let mut archive = tar::Builder::new(GzEncoder::new(Vec::new(), Compression::best()));
     archive.mode(tar::HeaderMode::Deterministic);

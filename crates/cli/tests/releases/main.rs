@@ -15,12 +15,10 @@ use anyhow::Result;
 use oncekv_faults::{Bench, Fault, Pace, Soak};
 use oncekv_host::disk::{DiskId, RealDisk};
 use oncekv_storage::disk::{Disk, Job, LostSpan};
-use serde_json::json;
-use site::{Release, Site};
 use std::{path::PathBuf, time::Duration};
 
 fn last_release() -> PathBuf {
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/releases/0.6.0/bin/oncekv").into()
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/releases/0.7.0/bin/oncekv").into()
 }
 
 fn bench() -> Bench {
@@ -61,25 +59,4 @@ fn the_last_release_opens_folders_with_saved_log_ends_and_an_unfinished_salvage(
         disk.close();
         Ok(())
     })
-}
-
-#[test]
-#[ignore = "needs the last release"]
-fn a_restore_into_the_last_release_refuses_a_backup_whose_policies_that_would_drop() {
-    let (source, target) = (Site::start(Release::This, 1), Site::start(Release::Last, 1));
-    let statement =
-        json!({ "Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::site/*" });
-    let bucket = json!({ "created_unix_ms": 1, "policy": json!({ "Statement": statement }).to_string() });
-    let registries = json!({ "registries": { "buckets": { "site": bucket } } }).to_string();
-    assert_eq!(source.cluster.node(1).send("PUT", "/v1/registries", &[], registries.as_bytes()).status, 200);
-    assert_eq!(source.cluster.node(1).send("PUT", "/v1/kv/site/page", &[], b"text").status, 200);
-    let archive = source.cluster.path("all.tar");
-    source.run(Release::This, &format!("backup '' {}", archive.display())).text();
-
-    let restore = |flags| target.run(Release::This, &format!("restore {}{flags}", archive.display()));
-    restore("").fails_with("policies need a cluster that has run `finish-upgrade`");
-    assert_eq!(target.cluster.node(1).get("/v1/kv/site/page").status, 404);
-    let partial = restore(" --partial");
-    assert!(partial.ok && partial.err.contains("Left out 1 policy document"), "{}", partial.err);
-    assert_eq!(target.cluster.node(1).get("/v1/kv/site/page").status, 200);
 }

@@ -36,7 +36,7 @@ impl Row {
         self.line["replaced"].is_null()
     }
 
-    /// The last release's archives lack the time at which a version was replaced, and the serial of a value's rule.
+    /// Without what a restore may raise: the time at which a version was replaced, and the serial of a value's rule.
     fn as_archived(&self) -> Self {
         let mut line = self.line.clone();
         line["replaced"] = (!self.is_current()).then_some(true).into();
@@ -80,17 +80,6 @@ impl Rows {
 
     pub fn value(&self, key: &str) -> Option<u64> {
         self.of(key).first().filter(|row| row.is_current())?.digest
-    }
-
-    pub fn values(&self) -> BTreeMap<&str, u64> {
-        self.keys.keys().filter_map(|key| Some((key.as_str(), self.value(key)?))).collect()
-    }
-
-    /// The keys with a value or version whose bytes none of `others` has under that key.
-    pub fn only_here(&self, others: &[&Self]) -> Vec<&str> {
-        let is_elsewhere = |key, row: &Row| others.iter().flat_map(|it| it.of(key)).any(|it| it.digest == row.digest);
-        let has_own = |key, rows: &[Row]| rows.iter().any(|row| row.digest.is_some() && !is_elsewhere(key, row));
-        self.keys.iter().filter(|(key, rows)| has_own(key.as_str(), rows)).map(|(key, _)| key.as_str()).collect()
     }
 
     /// No version counts as replaced earlier than it was, or it would expire too soon.

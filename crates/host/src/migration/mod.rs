@@ -1,6 +1,6 @@
-//! Brings a folder of a format from 1 to 5 to format 6, while no peer runs in one of those. Values stay where they are.
+//! Brings a folder of a format from 1 to 6 to format 7, while no peer runs in one of those. Values stay where they are.
 //!
-//! A folder of format 2 or later is *raised*: only its identity changes. That first requires format 6, which bars the releases
+//! A folder of format 2 or later is *raised*: only its identity changes. That first requires format 7, which bars the releases
 //! that lack it, so the node may open in it. [`Folder::finish_raising`](folder::Folder::finish_raising) then makes it active.
 //!
 //! One of format 1 is first converted to format 2, which takes a new index.
@@ -44,7 +44,7 @@ use std::{
 };
 use tokio::task::spawn_blocking;
 
-/// Does nothing to a folder in which format 6 is active, or a later one.
+/// Does nothing to a folder in which format 7 is active, or a later one.
 pub async fn run(config: &Config, tls: Option<&Certificates>) -> Result<()> {
     convert_format_1(config, tls).await?;
     raise::run(config, tls).await
@@ -89,7 +89,7 @@ async fn ensure_stopped(config: &Config, tls: Option<&Certificates>, addresses: 
 
 struct Migration {
     path: PathBuf,
-    /// Converted. It requires format 6 already, as the new index's tables are of that.
+    /// Converted. It requires format 7 already, as the new index's tables are of that.
     identity: Identity,
     _lock: File,
 }

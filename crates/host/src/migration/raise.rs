@@ -1,4 +1,4 @@
-//! The first step from a format between 2 and 5 to format 6.
+//! The first step from a format between 2 and 6 to format 7.
 
 use crate::{
     Config,
@@ -38,8 +38,8 @@ pub async fn run(config: &Config, tls: Option<&Certificates>) -> Result<()> {
     let running = addresses.iter().zip(running).filter_map(|(address, runs)| runs.then_some(address)).join(", ");
     ensure!(
         running.is_empty(),
-        "{} is left in format {active}: a node still runs in a format before 6, or something hangs, at {running}. \
-         Stop every node before you start any in this release, or first finish an upgrade to 0.6.0",
+        "{} is left in format {active}: a node still runs in a format before 7, or something hangs, at {running}. \
+         Stop every node before you start any in this release, or first finish an upgrade to 0.7.0",
         config.dir.display()
     );
     tracing::info!(folder = %config.dir.display(), "raising the folder from format {active} to format {}", Format::OLDEST);

@@ -52,7 +52,7 @@ impl Sample {
         run(&self.config, None).await.unwrap();
         assert_eq!(
             Folder::visit(&self.config.dir).unwrap().formats(),
-            Formats { required: Format(6), ..Formats::at(Format(2)) }
+            Formats { required: Format(7), ..Formats::at(Format(2)) }
         );
         assert!(folder::identity_file(&self.config.dir).is_settled());
         let tables = Index::read_only(real(), &self.path(INDEX), 1 << 20).unwrap();

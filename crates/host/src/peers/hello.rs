@@ -281,7 +281,7 @@ pub async fn may_run_format_1(address: &str, cluster: &str, tls: Option<&Certifi
     }
 }
 
-/// Likewise for a node of the cluster with this id that answers in a format from 2 to 5, whatever its release.
+/// Likewise for a node of the cluster with this id that answers in a format from 2 to 6, whatever its release.
 pub async fn may_run_old_format(address: &str, config: &Config, id: ClusterId, tls: Option<&Certificates>) -> bool {
     let Ok(address) = address.parse() else { return false };
     let Ok(candidates) = Names::default().resolve(&address).await else { return false };

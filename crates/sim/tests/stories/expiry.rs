@@ -2,7 +2,7 @@
 
 mod outages;
 
-use crate::{in_oldest_format, members, put_ahead_and_upgrade, tell, version};
+use crate::{in_format_6, members, put_ahead_and_upgrade, tell, version};
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{
@@ -545,7 +545,7 @@ fn inherit_a_date(cluster: &mut Cluster, pause_s: u64) {
 
 #[test]
 fn a_rule_counts_from_no_earlier_write_than_the_last_though_the_date_is_the_same() {
-    tell(in_oldest_format(Shape::default()), |cluster| {
+    tell(in_format_6(Shape::default()), |cluster| {
         cluster.set_rules(&[("front-", expiring(20, 0))]);
         cluster.start_servers();
         cluster.sleep(secs(5));
@@ -581,7 +581,7 @@ fn a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies() {
             cluster.wait_until_healthy();
         }
     };
-    let shapes = [Shape::default(), Shape::default(), in_oldest_format(Shape::default())];
+    let shapes = [Shape::default(), Shape::default(), in_format_6(Shape::default())];
     let ways = [leap_and_restart, leap_and_replace_all_disks, |cluster: &mut Cluster| inherit_a_date(cluster, 0)];
     for (shape, date_ahead) in shapes.into_iter().zip(ways) {
         tell(shape, |cluster| {

@@ -88,7 +88,14 @@ fn in_oldest_format(mut shape: Shape) -> Shape {
     shape
 }
 
-/// For a cluster in the oldest format. That keeps a date which lies ahead, and the newest must deal with it.
+/// No real cluster runs in it. A story uses it to make the data that one may have left.
+fn in_format_6(mut shape: Shape) -> Shape {
+    let release = &mut shape.settings.release;
+    (release.oldest_format, release.newest_format) = (oncekv_types::Format::SIXTH, oncekv_types::Format::SIXTH);
+    shape
+}
+
+/// For a cluster in format 6. That keeps a date which lies ahead, and the newest must deal with it.
 fn put_ahead_and_upgrade(cluster: &mut Cluster, key: &str, date: std::time::SystemTime) {
     let (url, date) = (format!("/v1/kv/{key}"), humantime::format_rfc3339_millis(date).to_string());
     assert_eq!(cluster.http(0, None, http::Request::put(url).header("oncekv-modified", &date), "given").0, 200);

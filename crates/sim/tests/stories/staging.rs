@@ -361,20 +361,6 @@ fn the_purge_of_a_prefix_at_a_copy_erases_the_old_name_of_a_value_that_its_sourc
 }
 
 #[test]
-fn nothing_is_staged_or_installed_before_format_7() {
-    let mut shape = Shape::default();
-    shape.settings.release.newest_format = Format::SIXTH;
-    tell(shape, |cluster| {
-        let (name, wanted) = ((key(&copied("a")), None), made_up(1, "value", None));
-        assert_eq!(try_stage(cluster, 1, &name, Some(wanted.row), Some(wanted.content)), Err(Error::Unavailable));
-        let install = Install::new(copy_span(), cluster.ticket(&copy_span()), Installing::Drop);
-        for via in cluster.nodes() {
-            assert_eq!(cluster.call(via, Request::Install(install.clone().into())), Err(Error::Unavailable));
-        }
-    });
-}
-
-#[test]
 fn a_large_value_keeps_its_pieces_while_only_a_staged_row_has_it() {
     tell_of_a_copy(Shape::default(), |cluster| {
         cluster.start_servers();

@@ -1,7 +1,7 @@
 //! Saves that don't wait for their leader's disk.
 
 use crate::{
-    elections, fill, in_oldest_format, members, members_of,
+    elections, fill, members, members_of,
     scans::{PAGE, everything},
     tell, version,
 };
@@ -36,15 +36,13 @@ fn a_put_and_its_readers_do_not_wait_for_the_leader_s_disk() {
 }
 
 #[test]
-fn a_put_waits_for_the_leader_s_disk_beside_one_follower_and_in_an_earlier_format() {
-    for (shape, stalled) in [(Shape::default(), 2), (in_oldest_format(Shape::default()), 1)] {
-        tell(shape, |cluster| {
-            let (nodes, until) = (members(cluster, "k"), cluster.now + ms(STALL_MS));
-            nodes[..stalled].iter().for_each(|&node| cluster.machines[node].stalled_until = until);
-            version(cluster.put(nodes[0], "k", 20_000));
-            assert!(cluster.now >= until);
-        });
-    }
+fn a_put_waits_for_the_leader_s_disk_beside_one_follower() {
+    tell(Shape::default(), |cluster| {
+        let (nodes, until) = (members(cluster, "k"), cluster.now + ms(STALL_MS));
+        nodes[..2].iter().for_each(|&node| cluster.machines[node].stalled_until = until);
+        version(cluster.put(nodes[0], "k", 20_000));
+        assert!(cluster.now >= until);
+    });
 }
 
 #[test]

@@ -51,6 +51,11 @@ fn a_chain_of_the_sixth_release_restores() {
 }
 
 #[test]
+fn a_chain_of_the_seventh_release_restores() {
+    check_sample_with_versions(include_bytes!("../../formats/backup-7.tar.gz"));
+}
+
+#[test]
 fn a_chain_of_this_release_restores() {
     let cluster = Cluster::start("--nodes 1");
     let put = |key: &str, value: &str| {

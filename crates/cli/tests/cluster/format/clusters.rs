@@ -151,12 +151,17 @@ fn a_cluster_of_format_6_goes_on_after_a_crash() {
     check_sample(6, include_bytes!("../../formats/cluster-6.tar.gz"));
 }
 
-/// The last release can still run format 5.
+#[test]
+fn a_cluster_of_format_7_goes_on_after_a_crash() {
+    check_sample(7, include_bytes!("../../formats/cluster-7.tar.gz"));
+}
+
+/// The last release can still run format 6.
 #[test]
 #[ignore = "needs the last release"]
 fn no_node_of_this_release_runs_beside_one_in_an_earlier_format() {
-    let mut cluster = unpack(NODES, &FOLDERS, include_bytes!("../../formats/cluster-5.tar.gz"));
-    let last = PathBuf::from(concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/releases/0.6.0/bin/oncekv"));
+    let mut cluster = unpack(NODES, &FOLDERS, include_bytes!("../../formats/cluster-6.tar.gz"));
+    let last = PathBuf::from(concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/releases/0.7.0/bin/oncekv"));
     let this = std::mem::replace(&mut cluster.binary, last.clone());
     cluster.try_start(NODES).unwrap();
     cluster.kill(1);

@@ -5,7 +5,7 @@
 use super::{MARK, holders, insist, noise, purge_under};
 use crate::{
     batches::{applied, batch, key},
-    in_oldest_format, tell, version,
+    in_format_6, tell, version,
     versions::{erase, history, tell_keeping_all},
 };
 use oncekv_service::Request;
@@ -93,7 +93,7 @@ fn the_purge_of_a_prefix_erases_the_old_name_of_a_value_that_was_moved_into_it()
 #[test]
 fn the_purge_of_a_prefix_erases_the_old_name_of_a_value_that_was_moved_before_format_7() {
     for is_upgraded in [false, true] {
-        tell(in_oldest_format(Shape::default()), |cluster| {
+        tell(in_format_6(Shape::default()), |cluster| {
             save(cluster, "front-inbox/diagnosis", b"text");
             applied(cluster.call(0, batch(vec![rename("front-inbox/diagnosis", "front-account/note")])));
             if is_upgraded {
