@@ -19,7 +19,7 @@ use oncekv_sim::{
     ms, secs,
 };
 use oncekv_types::{
-    BootId, Change, Condition, Content, DeleteSpan, Edit, Error, Format, Install, Installed, Installing, Keep, Key,
+    BootId, Change, Condition, Content, DeleteSpan, Edit, Error, Install, Installed, Installing, Keep, Key,
     MirrorRefusal, Order, Outcome, Patch, Row, Span, Stage, Stamp, Value, Version, VersionId, Write,
 };
 use std::collections::BTreeMap;
