@@ -54,7 +54,8 @@ struct State {
     write: Box<dyn FnMut(String) + Send>,
     serial: u64,
     window_began: Instant,
-    written: HashSet<Event>,
+    /// Of refusals, and of the other lines that anyone can cause or that may repeat.
+    written: [HashSet<Event>; 2],
 }
 
 /// What is kept of a request until its answer.
@@ -131,8 +132,13 @@ impl Asked {
     }
 
     fn names_version(&self) -> bool {
-        let pairs = oncekv_api::decode_pairs(self.uri.query().unwrap_or_default()).unwrap_or_default();
-        pairs.iter().any(|(name, _)| name.starts_with("version"))
+        self.parameters().any(|(name, _)| name.starts_with("version"))
+    }
+
+    /// Each name that can be read, with its pair as it was sent. One that can't hides no other.
+    fn parameters(&self) -> impl Iterator<Item = (String, &str)> {
+        let pairs = self.uri.query().unwrap_or_default().split('&');
+        pairs.filter_map(|pair| Some((oncekv_api::decode_text(pair.split('=').next()?).ok()?, pair)))
     }
 
     /// The id that a refused request gave. Only its shape tells it from a secret, since clients mix the two up.
@@ -147,11 +153,8 @@ impl Asked {
         if self.uri.path().strip_prefix("/v1/keys/").is_some_and(|id| !Credentials::is_generated_id(id)) {
             return "/v1/keys/".into();
         }
-        let is_shown = |pair: &&str| {
-            let name = oncekv_api::decode_text(pair.split('=').next().unwrap_or_default());
-            name.is_ok_and(|name| PARAMETERS.contains(&&*name))
-        };
-        let query = Vec::from_iter(self.uri.query().unwrap_or_default().split('&').filter(is_shown)).join("&");
+        let shown = self.parameters().filter(|(name, _)| PARAMETERS.contains(&&**name));
+        let query = Vec::from_iter(shown.map(|(_, pair)| pair)).join("&");
         shortened(format!("{}?{query}", self.uri.path()).trim_end_matches('?'))
     }
 }
@@ -159,16 +162,19 @@ impl Asked {
 impl Audit {
     /// `write` gets each line with its newline, and must not block.
     pub fn new(node: String, level: AuditLevel, write: impl FnMut(String) + Send + 'static) -> Self {
-        let state = State { write: Box::new(write), serial: 0, window_began: Instant::now(), written: HashSet::new() };
+        let state =
+            State { write: Box::new(write), serial: 0, window_began: Instant::now(), written: Default::default() };
         Self { node, level, state: state.into() }
     }
 
     pub(crate) fn record(&self, asked: &Asked, note: Note, status: StatusCode) {
         let is_refused = matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN);
-        if !is_refused && asked.level(&note).is_none_or(|level| level > self.level) {
+        let level = asked.level(&note);
+        if !is_refused && level.is_none_or(|level| level > self.level) {
             return;
         }
-        let is_unproved = is_refused || note.access_key.is_none();
+        // Whoever asks for every read gets the public ones too.
+        let is_unproved = is_refused || (note.access_key.is_none() && level != Some(AuditLevel::All));
         let event = Event {
             access_key: note.access_key.map(|id| id.to_string()).or_else(|| asked.claimed_key()),
             token: note.token.as_ref().map(|token| token.id.clone()),
@@ -183,16 +189,48 @@ impl Audit {
         };
         let mut state = self.state.lock().expect("nothing panics under this lock");
         if state.window_began.elapsed() >= WINDOW {
-            (state.window_began, state.written) = (Instant::now(), HashSet::new());
+            (state.window_began, state.written) = (Instant::now(), Default::default());
         }
         let may_repeat = is_unproved || (asked.operation == "other" && event.target.starts_with("/v1/maintenance"));
-        let is_flood = is_unproved && state.written.len() >= MOST_REFUSALS_IN_A_WINDOW;
-        if is_flood || (may_repeat && !state.written.insert(event.clone())) {
+        let written = &mut state.written[usize::from(!is_refused)];
+        let is_flood = is_unproved && written.len() >= MOST_REFUSALS_IN_A_WINDOW;
+        if is_flood || (may_repeat && !written.insert(event.clone())) {
             return;
         }
         state.serial += 1;
         let time = humantime::format_rfc3339_millis(oncekv_runtime::time_of_day()).to_string();
         let line = Line { audit: state.serial, time, node: &self.node, event: &event };
         (state.write)(serde_json::to_string(&line).expect("it is only text and numbers") + "\n");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::mpsc;
+
+    /// How many lines these requests of S3 leave.
+    fn lines(level: AuditLevel, requests: impl IntoIterator<Item = (&'static str, String, u16)>) -> usize {
+        let (sender, lines) = mpsc::channel();
+        let audit = Audit::new("n1".into(), level, move |line| sender.send(line).unwrap());
+        for (operation, target, status) in requests {
+            let method = if operation == "s3_get" { Method::GET } else { Method::DELETE };
+            let request = http::Request::builder().method(method).uri(target).body(()).unwrap();
+            let note = Note { address: None, access_key: None, token: None, remark: None };
+            audit.record(&Asked::of_s3(operation, &request), note, status.try_into().unwrap());
+        }
+        lines.try_iter().count()
+    }
+
+    #[test]
+    fn only_refusals_draw_on_the_allowance_of_refusals() {
+        let many = |operation, status| (0..150).map(move |number| (operation, format!("/docs/{number}"), status));
+        assert_eq!(lines(AuditLevel::All, many("s3_get", 200).chain(many("s3_get", 403).take(1))), 151);
+        assert!(lines(AuditLevel::All, many("s3_delete", 400).chain(many("s3_get", 403))) >= 200);
+    }
+
+    #[test]
+    fn a_parameter_that_cannot_be_read_does_not_hide_the_destruction_of_a_version() {
+        assert_eq!(lines(AuditLevel::Admin, [("s3_delete", "/docs/a?versionId=1&x-id=%ff".into(), 204)]), 1);
     }
 }

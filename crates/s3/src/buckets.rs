@@ -37,7 +37,7 @@ impl Call<'_> {
         }
         match self.grant.require_access_key().and(self.grant.require_span(Role::ReadWrite, &span(name, ""))) {
             Ok(()) => self.create_if_absent(name).await?,
-            Err(_) if self.may_see(name) && self.store.buckets.keep(name).await? => {}
+            Err(_) if self.may_see(name) && self.store.buckets.find(name).await?.is_some() => {}
             Err(error) => return Err(denied(error)),
         }
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }))
@@ -47,7 +47,8 @@ impl Call<'_> {
     async fn create_if_absent(&self, name: &str) -> S3Result {
         let once = self.idempotency_key_for(|| format!("create {name}"))?;
         let create = async {
-            if self.store.buckets.keep(name).await? {
+            // It comes before any deletion that is under way.
+            if self.store.buckets.find(name).await?.is_some() {
                 return Err(Code::BucketAlreadyOwnedByYou.into());
             }
             self.refuse_in_copy(name, "").await?;
@@ -88,7 +89,7 @@ impl Call<'_> {
             let scan = Scan { versions: self.versioning(name).await?.is_some(), ..Scan::of(objects.clone()) };
             Ok(self.store.list_objects_and_versions(&Caller::default(), &scan, &objects, 1).await?.entries.is_empty())
         };
-        let pause = async { self.store.align_lifecycle(name).await.map_err(|_| failed(Error::Unavailable)) };
+        let pause = || async { self.store.align_lifecycle(name).await.map_err(|_| failed(Error::Unavailable)) };
         if let Err(refusal) = self.store.buckets.delete(name, once, is_empty, pause).await {
             if !is_passing(&refusal) && self.store.paused_buckets().contains(name) {
                 let _or_a_sweep_resumes_it = self.store.align_lifecycle(name).await;

@@ -107,8 +107,9 @@ macro_rules! with_checksum {
 }
 pub(crate) use {checksum_fields, with_checksum};
 
+/// For an attribute. One in other letters is a client's own, which nobody has checked.
 pub fn is_checksum(name: &str) -> bool {
-    name == CHECKSUM_TYPE || Algorithm::of_header(name).is_some()
+    oncekv_types::is_derived(name) && (name == CHECKSUM_TYPE || Algorithm::of_header(name).is_some())
 }
 
 pub fn md5_hex(bytes: &[u8]) -> String {
@@ -207,4 +208,9 @@ impl Claims {
         }
         Ok(digests)
     }
+}
+
+#[test]
+fn an_attribute_counts_as_a_checksum_only_if_no_client_may_give_it() {
+    assert_eq!(["x-amz-checksum-sha256", "X-Amz-Checksum-Sha256"].map(is_checksum), [true, false]);
 }

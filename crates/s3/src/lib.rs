@@ -163,8 +163,8 @@ impl S3 {
         if response.status() == StatusCode::OK && response.headers().contains_key(header::CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
-        // Objects are streams, so this is XML.
-        if let Some(xml) = response.body().bytes() {
+        // Objects are streams, and a policy is JSON.
+        if let Some(xml) = response.body().bytes().filter(|body| !body.trim_ascii_start().starts_with(b"{")) {
             let mut xml = escape_controls(if is_botocore { without_unreadable_keys(xml) } else { xml });
             if let Some(error) = xml.strip_suffix(b"</Error>") {
                 let (status, answer) = (response.status().as_u16(), String::from_utf8_lossy(error));
@@ -192,7 +192,7 @@ impl S3 {
     }
 
     /// Adds to `cors` what a page needs to see the answer, even if that is an error.
-    async fn answer(&self, mut request: Request<Body>, cors: &mut HeaderMap) -> S3Result<Response<Body>> {
+    async fn answer(&self, request: Request<Body>, cors: &mut HeaderMap) -> S3Result<Response<Body>> {
         oncekv_gate::check_head(&request).map_err(|error| s3s::s3_error!(InvalidRequest, "{error}"))?;
         let address = self.names.address(request.uri(), request.headers())?;
         let invited = self.invite(&request, &address, cors).await?;
@@ -207,21 +207,33 @@ impl S3 {
         }
         // What is public is so for any page.
         if signature::is_absent(&request) && request.method().is_safe() && address.names_object() {
-            screen::check_fields(request.uri(), request.headers())?;
-            request.extensions_mut().insert(Signed { grant: None, trailers: None });
-            return Box::pin(self.serve(request, &address)).await;
+            return Box::pin(self.serve_anyone(request, &address)).await;
         }
         let request = screen::screen(request)?;
         self.screen_web_pages(request.headers(), &address, invited)?;
         match self.signatures.check(request, &address, self.store.gate.time_of_day()).await? {
             Checked::Refused(answer) => Ok(answer),
-            Checked::Right(request) => self.serve(request, &address).await,
+            Checked::Right(request) => {
+                address.refuse_if_ambiguous(&self.store).await?;
+                self.serve(request, &address).await
+            }
         }
+    }
+
+    /// Until its object is known to be public, nothing in the answer may depend on which buckets there are.
+    async fn serve_anyone(&self, mut request: Request<Body>, address: &Address) -> S3Result<Response<Body>> {
+        // A page may add parameters of its own, also twice.
+        screen::check_fields(request.uri(), request.headers(), |name| name == "partNumber")?;
+        request.extensions_mut().insert(Signed { grant: None, trailers: None });
+        let answer = self.serve(request, address).await?;
+        if !matches!(answer.status().as_u16(), 400 | 403 | 501) {
+            address.refuse_if_ambiguous(&self.store).await?;
+        }
+        Ok(answer)
     }
 
     /// For a request that is [`Signed`].
     async fn serve(&self, request: Request<Body>, address: &Address) -> S3Result<Response<Body>> {
-        address.refuse_if_ambiguous(&self.store).await?;
         let is_about_bytes = address.names_object() && request.method() != Method::DELETE;
         let mut answer = call_library(&self.library, admit::for_library(request, address)?).await?;
         if is_about_bytes && answer.status().is_success() {
@@ -262,9 +274,13 @@ async fn call_library(library: &S3Service, request: Request<Body>) -> S3Result<R
     })
 }
 
-/// XML 1.0 has no way to write some characters. Botocore takes an answer with any of those for a 500, though its call was applied.
+/// XML 1.0 has no way to write it.
+fn is_unreadable(letter: char) -> bool {
+    matches!(letter, '\0'..' ' | '\u{fffe}' | '\u{ffff}') && !matches!(letter, '\t' | '\n' | '\r')
+}
+
+/// Botocore takes an answer with an unreadable character for a 500, though its call was applied.
 fn without_unreadable_keys(xml: Bytes) -> Bytes {
-    let is_unreadable = |it| matches!(it, '\0'..' ' | '\u{fffe}' | '\u{ffff}') && !matches!(it, '\t' | '\n' | '\r');
     let Some(text) = str::from_utf8(&xml).ok().filter(|text| text.contains(is_unreadable)) else { return xml };
     let parts = text.split_inclusive("</Key>").map(|part| match part.rsplit_once("<Key>") {
         Some((before, key)) if key.contains(is_unreadable) => before,

@@ -76,7 +76,7 @@ pub fn lasts_too_long() -> S3Error {
 pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
     let (mut head, body) = request.into_parts();
     join_lists(&mut head.headers);
-    check_fields(&head.uri, &head.headers)?;
+    check_fields(&head.uri, &head.headers, |_| true)?;
     if !signature::is_v2(&head.uri) {
         check_coverage(&head.headers, &signed_headers(&head.uri, &head.headers)?)?;
     } else if head.headers.contains_key("x-amz-content-sha256") {
@@ -102,9 +102,10 @@ fn join_lists(headers: &mut HeaderMap) {
     }
 }
 
-pub fn check_fields(uri: &Uri, headers: &HeaderMap) -> S3Result {
+/// Of the parameters, it looks at those that are `heeded`.
+pub fn check_fields(uri: &Uri, headers: &HeaderMap, heeded: fn(&str) -> bool) -> S3Result {
     let mut seen = BTreeSet::new();
-    if let Some((name, _)) = parameters(uri).find(|(name, _)| !seen.insert(name.clone())) {
+    if let Some((name, _)) = parameters(uri).find(|(name, _)| heeded(name) && !seen.insert(name.clone())) {
         return Err(s3_error!(InvalidArgument, "the parameter {name:?} is given twice"));
     }
     let is_single =

@@ -32,6 +32,15 @@ fn invalid(message: impl ToString) -> S3Error {
 
 impl Tags {
     pub fn new(pairs: impl IntoIterator<Item = (String, String)>) -> S3Result<Self> {
+        let tags = Self::stored(pairs)?;
+        match tags.text().contains(crate::is_unreadable) {
+            true => Err(invalid("a tag can't have U+FFFE or U+FFFF, since XML can't")),
+            false => Ok(tags),
+        }
+    }
+
+    /// Release 0.7.0 took more than [`Tags::new`] does.
+    fn stored(pairs: impl IntoIterator<Item = (String, String)>) -> S3Result<Self> {
         let mut tags = BTreeMap::new();
         let fits = |text: &str, most| text.chars().count() <= most && !text.contains(char::is_control);
         for (key, value) in pairs {
@@ -56,7 +65,10 @@ impl Tags {
 
     /// The HTTP API may have given the attribute any text.
     pub fn of(attributes: &Attributes) -> Self {
-        attributes.get(TAGGING).and_then(|text| Self::parse(text).ok()).unwrap_or_default()
+        attributes
+            .get(TAGGING)
+            .and_then(|text| Self::stored(oncekv_api::decode_pairs(text).ok()?).ok())
+            .unwrap_or_default()
     }
 
     pub fn count(&self) -> Option<usize> {

@@ -17,12 +17,13 @@ use oncekv_access::{Records, Registry};
 use oncekv_gate::Gate;
 use oncekv_service::Service;
 use oncekv_types::{LATEST_UNIX_MS, MAX_VALUE_BYTES, ReceiptOptions};
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 pub use oncekv_api::MAX_BUCKETS;
 
+const DELETION_TRIES: usize = 3;
 /// The list is one value, and this leaves room for the most buckets that have no rules.
 const MAX_BYTES_WITH_RULES: usize = MAX_VALUE_BYTES / 4;
 
@@ -175,35 +176,45 @@ impl Catalog {
     }
 
     /// `prepare` is the last step before the removal.
-    pub async fn delete<F>(
+    pub async fn delete<E, P>(
         &self,
         name: &str,
         once: Option<&str>,
-        is_empty: impl Fn() -> F,
-        prepare: impl Future<Output = S3Result>,
+        is_empty: impl Fn() -> E,
+        prepare: impl Fn() -> P,
     ) -> S3Result
     where
-        F: Future<Output = S3Result<bool>>,
+        E: Future<Output = S3Result<bool>>,
+        P: Future<Output = S3Result>,
     {
-        if !is_empty().await? {
-            return Err(not_empty());
-        }
-        // Deletions that meet share one mark, so that they don't fail each other.
-        let own = oncekv_runtime::random();
-        self.change(None, |buckets| Ok(_ = buckets.get_mut(name).ok_or_else(no_such_bucket)?.mark.get_or_insert(own)))
+        // A put that has cleared the mark may have stored nothing, so it looks again.
+        for _ in 0..DELETION_TRIES {
+            if !is_empty().await? {
+                return Err(not_empty());
+            }
+            // Deletions that meet share one mark, so that they don't fail each other.
+            let own = oncekv_runtime::random();
+            self.change(None, |buckets| {
+                Ok(_ = buckets.get_mut(name).ok_or_else(no_such_bucket)?.mark.get_or_insert(own))
+            })
             .await?;
-        let mark = self.cached(name).ok_or_else(no_such_bucket)?.mark.ok_or_else(not_empty)?;
-        self.settle().await?;
-        if !is_empty().await? {
-            self.keep(name).await?;
-            return Err(not_empty());
+            let Some(mark) = self.cached(name).ok_or_else(no_such_bucket)?.mark else { continue };
+            self.settle().await?;
+            if !is_empty().await? {
+                self.keep(name).await?;
+                return Err(not_empty());
+            }
+            prepare().await?;
+            let remove = |buckets: &mut Records<BucketRecord>| match buckets.remove(name) {
+                Some(record) if record.mark != Some(mark) => Err(s3_error!(OperationAborted)),
+                _ => Ok(()),
+            };
+            match self.change(once, remove).await {
+                Err(error) if *error.code() == S3ErrorCode::OperationAborted => {}
+                ended => return ended,
+            }
         }
-        prepare.await?;
-        self.change(once, |buckets| match buckets.remove(name) {
-            Some(record) if record.mark != Some(mark) => Err(not_empty()),
-            _ => Ok(()),
-        })
-        .await
+        Err(failed(oncekv_types::Error::Unavailable))
     }
 
     /// Changes its CORS rules or its policy, and returns once that holds on every node.

@@ -21,7 +21,7 @@ use policy::Policy;
 use quick_xml::escape::escape;
 use reader::{Fields, Reader};
 use s3s::{
-    Body, S3Result,
+    Body, S3Error, S3ErrorCode, S3Result,
     dto::Tagging,
     s3_error,
     xml::{Deserialize, Deserializer},
@@ -59,7 +59,10 @@ impl Default for Seats {
 
 pub fn is_form<B>(request: &Request<B>) -> bool {
     let content_type = || screen::text(request.headers(), "content-type").unwrap_or_default().to_ascii_lowercase();
-    request.method() == Method::POST && content_type().contains("multipart/form-data")
+    // The type of an upload's first request is its object's.
+    let names_operation =
+        || screen::parameters(request.uri()).any(|it| matches!(&*it.0, "uploads" | "uploadId" | "delete"));
+    request.method() == Method::POST && !names_operation() && content_type().contains("multipart/form-data")
 }
 
 impl S3 {
@@ -77,13 +80,18 @@ impl S3 {
 
         let caller: &Caller = head.extensions.get().expect("the gate names the caller");
         caller.answer_under(&grant);
-        let name = fields.get_mut("key").ok_or_else(|| s3_error!(InvalidArgument, "a form needs the field `key`"))?;
-        let file_name = if name.contains(FILENAME) { file.name()? } else { "" };
-        if name.matches(FILENAME).count() * file_name.len() > MAX_KEY_BYTES {
-            return Err(s3_error!(KeyTooLongError, "a key has at most {MAX_KEY_BYTES} bytes"));
+        for (field, text) in fields.iter_mut().filter(|(_, text)| text.contains(FILENAME)) {
+            if text.matches(FILENAME).count() * file.name()?.len() > MAX_KEY_BYTES {
+                let code = if field == "key" { S3ErrorCode::KeyTooLongError } else { S3ErrorCode::MetadataTooLarge };
+                return Err(S3Error::with_message(
+                    code,
+                    format!("the file's name may add {MAX_KEY_BYTES} bytes to a field"),
+                ));
+            }
+            *text = text.replace(FILENAME, file.name()?);
         }
-        *name = name.replace(FILENAME, file_name);
-        let name = name.clone();
+        let name =
+            fields.get("key").cloned().ok_or_else(|| s3_error!(InvalidArgument, "a form needs the field `key`"))?;
         if name.is_empty() {
             return Err(s3_error!(InvalidArgument, "an object's name can't be empty"));
         }

@@ -1,6 +1,6 @@
 //! A bucket's lifecycle rules, as far as they expire things by a prefix. Leaders carry them out.
 
-use crate::call::{Call, Reply};
+use crate::call::{Call, Reply, span};
 use oncekv_access::Role;
 use oncekv_types::{BucketRules, LATEST_UNIX_MS, Lifecycle, MAX_KEY_BYTES};
 use s3s::{S3Response, S3Result, dto::*, s3_error};
@@ -16,7 +16,10 @@ impl Call<'_> {
         input: GetBucketLifecycleConfigurationInput,
     ) -> Reply<GetBucketLifecycleConfigurationOutput> {
         self.require_bucket(&input.bucket).await?;
-        let rules = Vec::from_iter(self.rules_of(&input.bucket).await?.lifecycle.into_iter().map(described));
+        // The others name other users' folders.
+        let is_shown = |rule: &Lifecycle| self.grant.overlaps(&span(&input.bucket, &rule.prefix));
+        let rules =
+            Vec::from_iter(self.rules_of(&input.bucket).await?.lifecycle.into_iter().filter(is_shown).map(described));
         if rules.is_empty() {
             return Err(s3_error!(NoSuchLifecycleConfiguration, "the bucket has no lifecycle rules"));
         }

@@ -97,6 +97,21 @@ async fn a_form_takes_its_name_from_its_file_and_ignores_what_follows_that() {
 }
 
 #[tokio::test]
+async fn any_field_may_have_the_file_s_name() {
+    let (server, conditions) = (Server::open().await, format!(r#"{USUAL},["starts-with","$x-amz-meta-from",""]"#));
+    let fields = [("key", "in/a"), ("x-amz-meta-from", "was ${filename}"), ("file", "text")];
+    assert_eq!(send(&server, &conditions, &fields).await.outcome(), "204");
+    assert_eq!(server.get("/docs/in/a").await.header("x-amz-meta-from"), Some("was f.txt"));
+}
+
+#[tokio::test]
+async fn an_upload_whose_object_has_the_type_of_a_form_is_no_form() {
+    let server = Server::open().await;
+    let begin = server.request("POST", "/docs/a?uploads=").header("content-type", "multipart/form-data");
+    assert_eq!(begin.send().await.outcome(), "200");
+}
+
+#[tokio::test]
 async fn a_file_s_name_that_is_not_utf_8_is_refused_where_it_would_be_used() {
     let server = Server::open().await;
     for (name, outcome, keys) in [("in/${filename}", "400 InvalidArgument", 0), ("in/a", "204", 1)] {

@@ -14,6 +14,7 @@ mod receipts;
 mod refusals;
 mod retries;
 mod shared_ids;
+mod strangers;
 mod tags;
 mod uploads;
 mod version_ids;

@@ -130,6 +130,18 @@ async fn a_put_and_the_deletion_of_its_bucket_never_both_succeed() {
 }
 
 #[tokio::test]
+async fn a_bucket_is_deleted_beside_calls_that_store_no_object() {
+    for (path, condition) in [("/docs", None), ("/docs/a", Some("\"0\""))] {
+        let server = Server::open().await;
+        let other = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            condition.iter().fold(server.request("PUT", path), |put, etag| put.header("if-match", etag)).send().await
+        };
+        assert_eq!(tokio::join!(server.request("DELETE", "/docs").send(), other).0.outcome(), "204", "{path}");
+    }
+}
+
+#[tokio::test]
 async fn a_put_that_stalls_in_the_store_until_its_bucket_is_gone_does_not_succeed() {
     let server = Server::open().await;
     server.store.delay(Duration::from_secs(4));

@@ -30,6 +30,13 @@ async fn a_retry_tags_nothing_again_whatever_its_first_attempt_found() {
 }
 
 #[tokio::test]
+async fn a_tag_that_xml_cannot_give_back_is_refused() {
+    let server = Server::open().await;
+    let put = server.request("PUT", "/docs/a").header("x-amz-tagging", "k=%EF%BF%BF");
+    assert_eq!(put.send().await.outcome(), "400 InvalidTag");
+}
+
+#[tokio::test]
 async fn tagging_undoes_no_put_that_comes_in_between() {
     let server = Server::open().await;
     server.put("/docs/a", "0").await;
