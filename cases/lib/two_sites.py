@@ -3,12 +3,13 @@
 import hashlib
 import hmac
 import http.client
+import shutil
 import time
 from contextlib import closing
 
 from .cluster import kv
 from .fleet import Fleet
-from .harness import require
+from .harness import parallel, require, run, wait_for
 
 VERSIONING = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
 
@@ -57,3 +58,24 @@ def sign(method, path, headers, body):
     return headers | {
         "authorization": f"AWS4-HMAC-SHA256 Credential=oncekv/{scope}, SignedHeaders={names}, Signature={key.hex()}"
     }
+
+
+class SiteWithDrive(Site):
+    """Its flash is so small that most values move to its one drive."""
+
+    def __init__(self):
+        super().__init__({"storage.capacity": "64MiB", "storage.drive_capacity": "512MiB", "range.max_size": "8MiB"})
+        self.configure(1, drives=[str(self.dir / "drive")])
+        self.mount_new_drive()
+
+    def mount_new_drive(self):
+        """As docs/drives.md replaces a dead one. Only this node had its values."""
+        self.stop(1)
+        shutil.rmtree(self.dir / "drive", ignore_errors=True)
+        (self.dir / "drive").mkdir()
+        run(self.binary, "init", "--config", self.dir / "n1.toml", "--drive", self.dir / "drive")
+        self.start(1)
+        wait_for("a ready node", lambda: self.call("GET", "/readyz").status == 200, 60)
+
+    def count_wrong(self, values):
+        return sum(parallel(lambda key: self.call("GET", kv(key)).body != values[key], values, 8))
