@@ -1,6 +1,6 @@
-"""A mirror's target is one node. Its drive dies and is replaced, so some values can't be read, and the locked target takes
-no puts. The source saves a small change to each even key. `--once` must then make the sites equal, or fail. `control`
-keeps the drive. It takes about 15 s.
+"""A mirror's target is one node. Its drive dies and is replaced, so some values can't be read, and the locked target
+takes no puts. The source saves a small change to each even key. `--once` must then make the sites equal, or fail.
+`control` keeps the drive. It takes about 15 s.
 """
 
 import sys

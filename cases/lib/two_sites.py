@@ -34,6 +34,10 @@ class Site(Fleet):
         require(status in (200, 404), f"head {key}: {status}")
         return status == 200
 
+    def files_with(self, text):
+        """Those of its first node's data directory."""
+        return [file.name for file in self.folder(1).rglob("*") if file.is_file() and text in file.read_bytes()]
+
     def s3(self, method, path, body=b"", is_signed=True):
         """The status of a request to the S3 port. Its query may be one bare word."""
         headers = {"host": f"127.0.0.1:{self.port + 1000}"}

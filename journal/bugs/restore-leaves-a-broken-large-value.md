@@ -1,0 +1,9 @@
+# `restore --overwrite` leaves a large value that has lost pieces
+
+**Found by** the round's second check of the operator's tools.
+
+**How it showed.** `recover` named a value of 20 MiB as broken. It was restored from a backup with `--overwrite`, as the manual says. The command said "Restored 1 key", and exited 0. A get still gave 503.
+
+**Cause.** `Among::restore_batch` (`backup/src/restore/among.rs`) counts a key as restored if its row has the backup's version. Only the restore of a copy asks whether a large value has its pieces.
+
+**Open.** `cases/restore-leaves-a-broken-large-value.py` shows it.
