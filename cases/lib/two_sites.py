@@ -38,9 +38,9 @@ class Site(Fleet):
         """Those of its first node's data directory."""
         return [file.name for file in self.folder(1).rglob("*") if file.is_file() and text in file.read_bytes()]
 
-    def s3(self, method, path, body=b"", is_signed=True):
+    def s3(self, method, path, body=b"", is_signed=True, node=1):
         """The status of a request to the S3 port. Its query may be one bare word."""
-        headers = {"host": f"127.0.0.1:{self.port + 1000}"}
+        headers = {"host": f"127.0.0.1:{self.port + 1000 + node - 1}"}
         with closing(http.client.HTTPConnection(headers["host"], timeout=15)) as link:
             link.request(method, path, body, sign(method, path, headers, body) if is_signed else headers)
             return link.getresponse().status
