@@ -1,0 +1,11 @@
+# With many ranges, `--overwrite` lists only some of the target's deletes
+
+**Found by** the round's second check of the operator's tools.
+
+**How it showed.** Both sites had over 160 ranges with bounds of 1,000 bytes. The target was promoted, and its clients deleted 167 keys. `--resume --overwrite` listed 65 of them.
+With `idle`, a mirror of equal sites sent 109 values again, as it does in every round.
+
+**Cause.** `plan_point` (`copy/src/site.rs`) cuts a point to 128 KiB, and a part's is cut to 16 KiB, by lowering stamps. That is safe for a scan of changes, which only repeats some. But `removed` (`copy/src/overwrite.rs`) takes a row above the lowered stamp for one that the target never had.
+And a part's stamps stay low for as long as its quietest range does.
+
+**Open.** `cases/many-ranges-hide-a-drill-s-deletes.py` shows it.
