@@ -2,7 +2,7 @@
 
 **Found by** the round's first check of clients.
 
-**How it showed.** Behind a proxy that lost answers, boto3's `PutObjectTagging` and `DeleteObjectTagging` gave no `VersionId` in 258 retried calls. Every call that was not retried named it. The tags were applied once. Without the id, a caller can't tell which version has them.
+**How it showed.** Behind a proxy that lost answers, boto3's `PutObjectTagging` and `DeleteObjectTagging` gave no `VersionId` in 593 retried calls. Every call that was not retried named it. The tags were applied once. Without the id, a caller can't tell which version has them.
 
 **Cause.** `set_tags` in `s3/src/tags.rs` gives `None` when it finds another attempt's receipt, which doesn't hold the id.
 
