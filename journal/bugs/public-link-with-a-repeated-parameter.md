@@ -6,4 +6,6 @@
 
 **Cause.** `answer` in `s3/src/lib.rs` runs `screen::check_fields` on all parameters of an unsigned get, also on those that it then ignores.
 
-**Open.** `cases/public-link-with-a-repeated-parameter.py` shows it.
+**Fix.** Only `partNumber`, which such a get heeds, is refused if it comes twice.
+
+**Test.** `a_public_link_may_repeat_a_parameter_that_means_nothing`, seen to fail.

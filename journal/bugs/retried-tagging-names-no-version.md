@@ -1,6 +1,6 @@
 # A retried change of tags names no version
 
-**Found by** the round's first check of clients.
+**Found by** the round's first check of clients, and its record of clients that race on a versioned bucket.
 
 **How it showed.** Behind a proxy that lost answers, boto3's `PutObjectTagging` and `DeleteObjectTagging` gave no `VersionId` in 593 retried calls. Every call that was not retried named it. The tags were applied once. Without the id, a caller can't tell which version has them.
 
