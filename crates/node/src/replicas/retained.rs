@@ -23,10 +23,9 @@ pub fn is_member(replicas: &Replicas, env: &Env, key: &Key) -> bool {
     replicas.owner(key).is_some() || env.routes.find(key).is_none_or(|route| route.range.member(env.id).is_some())
 }
 
-/// Whether the key has an item from then on, and its value. Without room for that value, the row must do.
+/// Whether the key has an item from then on, and its value. A row alone won't do, though there may be no room for more.
 pub fn has_value_since(env: &Env, key: &Key, stamp: Stamp) -> Result<bool> {
-    let is_enough = |own: &Record| !own.needs_repair() || !env.store.has_blocks_for_repairs();
-    Ok(env.store.view().item(key)?.is_some_and(|own| own.item.stamp() >= stamp && is_enough(&own)))
+    Ok(env.store.view().item(key)?.is_some_and(|own| own.item.stamp() >= stamp && !own.needs_repair()))
 }
 
 /// For the item that the move's old name had here. It goes by what is known here, and errs on the side of keeping the value.
