@@ -58,10 +58,12 @@ pub enum Line {
     Rows,
     /// Answers that a page has asked for ahead of their turn, whoever asked.
     ReadAhead,
+    /// Blobs that peers fetch.
+    Lent,
 }
 
 impl Line {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::SmallGets,
         Self::LargeGets,
         Self::Excerpts,
@@ -73,6 +75,7 @@ impl Line {
         Self::Batches,
         Self::Rows,
         Self::ReadAhead,
+        Self::Lent,
     ];
 
     pub fn of_get(bytes: u64) -> Self {
@@ -85,7 +88,7 @@ impl Line {
             // Enough to keep a fast disk busy, and a second's work for a very slow one.
             Self::ScannedValues => 8 * MIB,
             Self::SmallGets | Self::Excerpts | Self::ReadAhead => 16 * MIB,
-            Self::LargeGets | Self::Listings | Self::Edits | Self::Batches | Self::Rows => 32 * MIB,
+            Self::LargeGets | Self::Listings | Self::Edits | Self::Batches | Self::Rows | Self::Lent => 32 * MIB,
             Self::Pages => 48 * MIB,
             // All that two nodes' front ends let through by default.
             Self::Puts => 96 * MIB,
@@ -98,6 +101,8 @@ impl Line {
             Self::Pages | Self::Listings => 1,
             // It is next, but new scans that came just before it may have the whole share.
             Self::ScannedValues if has_begun => 4,
+            // A refusal would end a copy, or pass for the lack of a value. Its caller waits as long as a slow link needs.
+            Self::Lent => 3600,
             _ => 2,
         })
     }
@@ -106,9 +111,13 @@ impl Line {
         Error::Overloaded(if self == Self::ScannedValues { Limit::Disk } else { Limit::Memory })
     }
 
-    /// Small gets go on while large answers wait for the network.
+    /// Small gets go on while large answers wait for the network, and so do the copies that may relieve this node.
     fn unsent_factor(self) -> u64 {
-        if self == Self::SmallGets { 4 } else { 1 }
+        match self {
+            Self::SmallGets => 4,
+            Self::Lent => 2,
+            _ => 1,
+        }
     }
 }
 

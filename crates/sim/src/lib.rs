@@ -59,7 +59,7 @@ pub use dice::{Dice, ms, secs, us};
 pub use disk::{Damage, HardDisk, Media, Trouble};
 pub use drives::Drives;
 pub use embedded::Embedded;
-pub use machine::Machine;
+pub use machine::{LoopCosts, Machine};
 pub use missed_moves::has_move;
 pub use nemesis::Nemesis;
 pub use network::{Conditions, Cut};

@@ -16,6 +16,15 @@ use std::{ops::Range, sync::Arc, time::Duration};
 /// Where the wall clocks start.
 pub(crate) const UNIX_MS: u64 = 1_800_000_000_000;
 
+/// A loop takes no turn until the last has been paid for. So it answers later the more it is given, and can be full.
+#[derive(Clone, Copy, Default)]
+pub struct LoopCosts {
+    /// For each turn. It stands for the work of other ranges' clients.
+    pub turn: Duration,
+    /// For each request, call and entry that the turn takes.
+    pub item: Duration,
+}
+
 pub struct Machine {
     pub settings: Settings,
     /// How long a job takes.
@@ -23,6 +32,8 @@ pub struct Machine {
     /// The most that its disk writes a second, and until when earlier writes keep it busy.
     disk_bytes_per_s: Option<u64>,
     disk_busy_until: Duration,
+    /// What its loop's work costs. By default, nothing.
+    pub loop_costs: LoopCosts,
     /// No job ends before then.
     pub stalled_until: Duration,
     /// The next write or commit fails, and part of it is lost for good.
@@ -143,6 +154,7 @@ impl Cluster {
             disk_time: self.shape.disk_time.clone(),
             disk_bytes_per_s: None,
             disk_busy_until: Duration::ZERO,
+            loop_costs: LoopCosts::default(),
             stalled_until: Duration::ZERO,
             fail_next_sync: false,
             may_fail: false,

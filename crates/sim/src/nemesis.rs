@@ -371,6 +371,7 @@ impl Cluster {
             (machine.fail_next_sync, machine.fuse) = (false, None);
             machine.restore_room();
             machine.cap_disk(None);
+            machine.loop_costs = Default::default();
             self.end_drive_troubles(node);
             if self.machines[node].is_in_service() {
                 self.start(node);

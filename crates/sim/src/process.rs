@@ -12,7 +12,7 @@ use oncekv_storage::{
     rows_visited,
 };
 use oncekv_types::{BootId, Moment, NodeId, NodeInfo};
-use oncekv_wire::{Body, Lane, Message};
+use oncekv_wire::{Body, GroupMessage, Lane, Message};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -32,6 +32,8 @@ pub(crate) struct Process {
     leapt: Duration,
     paused_until: Duration,
     paused_for: Duration,
+    /// When its loop has done the work of the last turn.
+    busy_until: Duration,
     /// The part of that in which its clock stood still.
     pub slept_for: Duration,
     inbox: Vec<Event>,
@@ -62,6 +64,7 @@ impl Process {
             leapt: Duration::ZERO,
             paused_until: Duration::ZERO,
             paused_for: Duration::ZERO,
+            busy_until: Duration::ZERO,
             slept_for: Duration::ZERO,
             inbox: Vec::new(),
             unread: VecDeque::new(),
@@ -77,6 +80,11 @@ impl Process {
 
     pub fn is_linked_to(&self, node: NodeId, machine: usize) -> bool {
         self.addresses.get(&node) == Some(&machine)
+    }
+
+    /// It takes no turn before then.
+    fn free_at(&self) -> Duration {
+        self.paused_until.max(self.busy_until)
     }
 
     /// How long it has been paused for, in all.
@@ -134,16 +142,16 @@ impl Cluster {
     pub(crate) fn tick(&mut self, life: Life) {
         let now = self.now;
         let Some(process) = self.process(life) else { return };
-        let next = process.paused_until.max(now + TICK * 1000 / process.pace_permille);
+        let next = process.free_at().max(now + TICK * 1000 / process.pace_permille);
         self.watch_drives(life.node);
         self.tell(life, Event::Tick);
         self.plan(next, Happening::Tick(life));
     }
 
     pub(crate) fn wake(&mut self, life: Life) {
-        let Some(paused_until) = self.process(life).map(|process| process.paused_until) else { return };
-        if paused_until > self.now {
-            return self.plan(paused_until, Happening::Wake(life));
+        let Some(free_at) = self.process(life).map(|process| process.free_at()) else { return };
+        if free_at > self.now {
+            return self.plan(free_at, Happening::Wake(life));
         }
         let span = tracing::error_span!("n", node = life.node).entered();
         // Each message may look up a row. A link here can hold ten minutes of them, where a host gives up within seconds.
@@ -183,6 +191,7 @@ impl Cluster {
         let now = self.clocks_of(life.node);
         let process = self.process(life).expect("it was just woken");
         process.waking = false;
+        let mut items = process.inbox.iter().filter(|event| matches!(event, Event::Request { .. })).count();
         for event in std::mem::take(&mut process.inbox) {
             process.node.handle(now, event)?;
         }
@@ -214,10 +223,18 @@ impl Cluster {
             self.meddle(life.node, &mut message);
             tracing::trace!("from n{sender}: {message:?}");
             self.note_heartbeat(life, &message);
+            items += match &message {
+                Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) => entries.len(),
+                Message::Call { .. } => 1,
+                _ => 0,
+            };
             let node = &mut self.process(life).expect("it was just woken").node;
             node.handle(now, Event::Message { from, message })?;
         }
+        let costs = self.machines[life.node].loop_costs;
+        let busy_until = self.now + costs.turn + costs.item * items as u32;
         let process = self.process(life).expect("it was just woken");
+        process.busy_until = busy_until;
         let effects = process.node.flush(now)?;
         let alarm = process.node.wake_at().filter(|&at| std::mem::replace(&mut process.alarm, at) != at);
         if !process.unread.is_empty() && process.node.wants_log() {

@@ -317,7 +317,7 @@ impl Message {
         self.values().into_iter().map(Value::size_bytes).sum::<u64>() + head_bytes as u64
     }
 
-    /// What its sender counts against itself until it has left: entries, and bulky answers to clients' reads.
+    /// What its sender counts against itself until it has left: entries, and bulky answers to reads.
     pub fn counted_bytes(&self) -> Option<u64> {
         match self {
             Self::Return { result: Ok(reply), .. } => reply.bulk_bytes(),
@@ -336,7 +336,7 @@ impl Message {
 }
 
 impl Reply {
-    /// The memory that the answer to a client's read takes, unless that is too little to keep track of.
+    /// The memory that the answer to a read takes, unless that is too little to keep track of.
     pub fn bulk_bytes(&self) -> Option<u64> {
         const LEAST_BYTES: u64 = 32 << 10;
         let bytes = match self {
@@ -344,6 +344,7 @@ impl Reply {
             Self::Client(Response::Page(oncekv_types::Page { entries, .. })) | Self::PartPage { entries, .. } => {
                 entries.iter().map(ScanEntry::memory_bytes).sum()
             }
+            Self::Values(values) | Self::ValuesAtHand(values) => values.iter().flatten().map(Value::size_bytes).sum(),
             _ => 0,
         };
         (bytes >= LEAST_BYTES).then_some(bytes)

@@ -7,7 +7,7 @@
 //! If the leader knows which keys were written after the last entry that was applied to them here, only those are compared.
 //! Likewise for the keys' [other rows](rows), of which a busy range has millions.
 
-use super::{kin, moved, moved_away::Departures, repair::ValueRepair, snapshots::page_of_items};
+use super::{copy::Lenders, kin, moved, moved_away::Departures, repair::ValueRepair, snapshots::page_of_items};
 use crate::{
     cx::Cx,
     env::Env,
@@ -21,6 +21,7 @@ use crate::{
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
+use futures_util::future::{OptionFuture, join};
 use oncekv_storage::{Located, Result, Room, View};
 use oncekv_types::{AsOf, Generation, Item, Key, NodeId, RangeId, Span, Unique};
 use oncekv_wire::{Op, Outline, Reply, RowKind};
@@ -167,50 +168,59 @@ impl CatchUp {
 
     /// Compares every key in that part of the range.
     async fn copy_items(&self, copy: &Copy, part: &Span) -> Served<Count> {
-        let (mut census, mut from) = (Census::default(), Some(part.start.clone()));
-        let limit = self.cx.env(|env| 4 * env.settings.step_keys);
-        while let Some(start) = from {
-            let op =
-                Op::ListItems { source: copy.source, from: start.clone(), end: Some(part.end.clone()), after: None };
-            let Reply::Items { mut items, next, .. } = self.repair.ask(copy.leader, op, 0).await? else {
-                return Err(Fail::Lost);
-            };
+        let (mut census, mut start) = (Census::default(), part.start.clone());
+        let mut page = self.list(copy, &start, Some(&part.end)).await;
+        loop {
+            let Reply::Items { items, next, .. } = page? else { return Err(Fail::Lost) };
             for (key, item) in &items {
                 census.add(key, item);
                 self.note_listed(key, Some(item));
             }
-            let mut span = Span { start, end: next.clone().unwrap_or(part.end.clone()) };
-            while !span.is_empty() {
-                let view = self.cx.env(|env| env.store.view().clone());
-                let step = move |view: &View| (compare(view, &mut span, &mut items, limit), span, items);
-                let differences;
-                (differences, span, items) = self.cx.read_index(&view, step).await;
-                // What follows may wait for a merge, whose replaced tables this would keep.
-                drop(view);
-                self.adopt(copy, differences?, Some(&span.start).filter(|next| **next < part.end)).await?;
-            }
-            from = next;
+            let span = Span { start, end: next.clone().unwrap_or(part.end.clone()) };
+            let following = OptionFuture::from(next.as_ref().map(|next| self.list(copy, next, Some(&part.end))));
+            let (following, adopted) = join(following, self.adopt_page(copy, span, items, &part.end)).await;
+            adopted?;
+            let Some(rest) = following.zip(next) else { return Ok(census.count) };
+            (page, start) = rest;
         }
-        Ok(census.count)
+    }
+
+    async fn adopt_page(&self, copy: &Copy, mut span: Span, mut items: Vec<(Key, Item)>, end: &Key) -> Served<()> {
+        let limit = self.cx.env(|env| 4 * env.settings.step_keys);
+        while !span.is_empty() {
+            let view = self.cx.env(|env| env.store.view().clone());
+            let step = move |view: &View| (compare(view, &mut span, &mut items, limit), span, items);
+            let differences;
+            (differences, span, items) = self.cx.read_index(&view, step).await;
+            // What follows may wait for a merge, whose replaced tables this would keep.
+            drop(view);
+            self.adopt(copy, differences?, Some(&span.start).filter(|next| *next < end)).await?;
+        }
+        Ok(())
     }
 
     async fn copy_changes(&self, copy: &Copy, outline: &Outline) -> Served<Count> {
         for span in &outline.deleted {
             self.copy_items(copy, span).await?;
         }
-        let mut from = Some(copy.span.start.clone());
-        while let Some(start) = from {
-            let op = Op::ListItems { source: copy.source, from: start, end: None, after: None };
-            let Reply::Changes { changes, next } = self.repair.ask(copy.leader, op, 0).await? else {
-                return Err(Fail::Lost);
-            };
+        let mut page = Some(self.list(copy, &copy.span.start, None).await);
+        while let Some(listed) = page {
+            let Reply::Changes { changes, next } = listed? else { return Err(Fail::Lost) };
             changes.iter().for_each(|(key, item)| self.note_listed(key, item.as_ref()));
             self.cx.warm(changes.iter().map(|(key, _)| key)).await?;
             self.cx.with(|replicas, env| copy.target.remove_outdated(replicas, env, &changes))?;
-            self.adopt(copy, changes, next.as_ref()).await?;
-            from = next;
+            let following = OptionFuture::from(next.as_ref().map(|next| self.list(copy, next, None)));
+            let adopted;
+            (page, adopted) = join(following, self.adopt(copy, changes, next.as_ref())).await;
+            adopted?;
         }
         Ok(Count::from_tally(outline.tally, outline.is_estimated))
+    }
+
+    /// Each page is asked for while the values of the one before are fetched.
+    async fn list(&self, copy: &Copy, from: &Key, end: Option<&Key>) -> Served<Reply> {
+        let op = Op::ListItems { source: copy.source, from: from.clone(), end: end.cloned(), after: None };
+        self.repair.ask(copy.leader, op, 0).await
     }
 
     /// Takes the leader's items, and fetches the values that they need. The listing goes on from `next`.
@@ -242,7 +252,7 @@ impl CatchUp {
         needed.retain(|_| !copy.is_keys_only);
         let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
         // What finds no room is repaired later.
-        self.repair.copy(copy.leader, needed, still_wanted).await.map(drop)
+        self.repair.copy(Lenders::Foremost(copy.leader), needed, still_wanted, |_, _| {}).await.map(drop)
     }
 
     /// Returns the blobs that they lack.

@@ -3,7 +3,10 @@
 //! Its leader then counts it as a copy, so a fill ends only after a checkpoint. It leaves a value missing only if that has met
 //! damage: every member that answers lacks it, and at most one doesn't answer. That one may have it, and so stays a member.
 
-use super::repair::{Offer, Stored, ValueRepair};
+use super::{
+    copy::Lenders,
+    repair::{Offer, Stored, ValueRepair},
+};
 use crate::{
     cx::Cx,
     replicas::{Replica, Replicas, copies},
@@ -104,7 +107,7 @@ impl Fills {
                     came.insert((blob.key.clone(), blob.version));
                 }
             };
-            match survive(self.repair.copy_noting(lender, wanted.clone(), still_wanted, note).await)? {
+            match survive(self.repair.copy(Lenders::Foremost(lender), wanted.clone(), still_wanted, note).await)? {
                 Some(Stored::All) => asked.push(lender),
                 Some(Stored::NotAll) => return self.rest().await,
                 None => continue,

@@ -1,6 +1,6 @@
 //! Serves an operator who makes one surviving replica the whole of its range.
 
-use super::{ValueRepair, catch_up::await_synced, repair::Stored, snapshots::page_of_items};
+use super::{ValueRepair, catch_up::await_synced, copy::Lenders, repair::Stored, snapshots::page_of_items};
 use crate::{
     cx::Cx,
     env::Env,
@@ -331,7 +331,7 @@ async fn gather(
         }
         // Blocks that happen to be ready would take the values, though they are the log's reserve.
         let lacks_room = !needed.is_empty() && !cx.env(|env| has_room_for_values(env, span));
-        if lacks_room || repair.copy(member, needed, still_wanted).await? == Stored::NotAll {
+        if lacks_room || repair.copy(Lenders::Only(member), needed, still_wanted, |_, _| {}).await? == Stored::NotAll {
             return Ok(Stored::NotAll);
         }
         from = next;

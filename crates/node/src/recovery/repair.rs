@@ -3,12 +3,14 @@
 //! A version's bytes never change, and each is checked against its fingerprint, so any node that has them will do.
 
 use super::{
-    kin,
+    copy::Lenders,
     old_keys::{self, OldKeys},
+    windows::Windows,
 };
 use crate::{
     cx::Cx,
     env::Env,
+    memory::{Line, Memory, Need},
     replicas::{Replica, Replicas, intents},
     task::{Fail, Served, Shared, survive},
 };
@@ -20,6 +22,7 @@ use oncekv_wire::{Op, Reply};
 use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -32,12 +35,14 @@ const MOST_DOUBLINGS: u32 = 8;
 
 pub struct ValueRepair {
     pub(super) cx: Cx,
+    memory: Arc<Memory>,
     state: Shared<State>,
+    pub(super) windows: Shared<Windows>,
     pub old_keys: OldKeys,
 }
 
 /// How many of the values that came found room.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Stored {
     All,
     NotAll,
@@ -63,14 +68,15 @@ struct State {
 }
 
 impl ValueRepair {
-    pub fn new(cx: Cx) -> Self {
-        Self { cx, state: Shared::default(), old_keys: OldKeys::default() }
+    pub fn new(cx: Cx, memory: Arc<Memory>) -> Self {
+        Self { cx, memory, state: Shared::default(), windows: Shared::default(), old_keys: OldKeys::default() }
     }
 
     /// With `hurry`, clients are held up elsewhere until this node's copies are done.
     pub fn on_tick(&self, replicas: &Replicas, env: &mut Env, hurry: bool) {
         self.state.with(|state| state.former_members.retain(|_, until| env.now.moment < *until));
         self.old_keys.on_tick(env.now.moment);
+        self.windows.with(|windows| windows.on_tick(env.now.moment));
         let leads = replicas.iter().any(|it| it.group().is_leader() && it.meter().per_second().write_bytes > 0.0);
         let is_learner =
             |it: &Replica| it.range().member(env.id).is_none_or(|me| matches!(me.role, Role::Learner { .. }));
@@ -112,7 +118,7 @@ impl ValueRepair {
     }
 
     /// Serves [`Op::Fetch`] and [`Op::FetchUnlessBusy`].
-    pub async fn lend(&self, wanted: Vec<(Key, Version)>, most_ahead: u32) -> Served<Reply> {
+    pub async fn lend(&self, caller: NodeId, wanted: Vec<(Key, Version)>, most_ahead: u32) -> Served<Reply> {
         self.cx.unless_stalled(self.cx.warm(wanted.iter().map(|(key, _)| key))).await??;
         let look = || {
             self.cx.with(|replicas, env| {
@@ -131,6 +137,16 @@ impl ValueRepair {
         if self.cx.env(|env| env.store.reads_ahead_of(found.iter().flatten())) > Some(most_ahead) {
             return Ok(Reply::ValuesAtHand(vec![None; wanted.len()]));
         }
+        let bytes = found.iter().flatten().map(|blob| u64::from(blob.fingerprint.size_bytes)).sum();
+        let need = Need { line: Line::Lent, caller, bytes };
+        let _reservation = match self.memory.try_take(need) {
+            Some(reservation) => reservation,
+            None => {
+                let reservation = self.memory.take(need, false).await?;
+                found = look()?;
+                reservation
+            }
+        };
         let reading = self.cx.env(|env| env.store.read(found.iter().flatten().cloned().collect()));
         let mut read = self.cx.unless_stalled(self.cx.values(reading)).await?.into_iter();
         let values = Vec::from_iter(found.iter().map(|blob| blob.as_ref().and_then(|_| read.next().flatten())));
@@ -179,18 +195,7 @@ impl ValueRepair {
         Ok(values)
     }
 
-    /// Fetches values, in key order, straight into sorted files. One that the node no longer has stays missing, and
-    /// so does one that finds no room.
-    pub(super) async fn copy(
-        &self,
-        from: NodeId,
-        wanted: Vec<Located>,
-        still_wanted: impl Fn() -> Served<()>,
-    ) -> Served<Stored> {
-        self.copy_noting(from, wanted, still_wanted, |_, _| {}).await
-    }
-
-    /// The same, from a node that may be no member. Returns the blobs that it has, whether or not they found room. Fails if
+    /// [Copies](Self::copy) from a node that may be no member. Returns the blobs that it has, whether or not they found room. Fails if
     /// it may have more of them on a drive that is away.
     pub(super) async fn borrow(&self, from: NodeId, wanted: Vec<Located>) -> Served<Vec<Version>> {
         let (mut lent, mut is_partial) = (Vec::new(), false);
@@ -198,7 +203,7 @@ impl ValueRepair {
             Offer::Given => lent.push(blob.version),
             Offer::Perhaps => is_partial = true,
         };
-        self.copy_noting(from, wanted, || Ok(()), note).await?;
+        self.copy(Lenders::Only(from), wanted, || Ok(()), note).await?;
         if is_partial {
             return Err(Fail::Lost);
         }
@@ -220,43 +225,6 @@ impl ValueRepair {
             self.store(chunk, values).await?;
         }
         Ok(found)
-    }
-
-    pub(super) async fn copy_noting(
-        &self,
-        from: NodeId,
-        mut later: Vec<Located>,
-        still_wanted: impl Fn() -> Served<()>,
-        mut note: impl FnMut(&Located, Offer),
-    ) -> Served<Stored> {
-        let (mut stored, mut wanted) = (Stored::All, Vec::new());
-        while !wanted.is_empty() || (!later.is_empty() && stored == Stored::All) {
-            still_wanted()?;
-            if wanted.is_empty() {
-                (wanted, later) = kin::sift(&self.cx, later).await?;
-                continue;
-            }
-            let chunk = self.next_chunk(&mut wanted);
-            let bytes = chunk.iter().map(|located| u64::from(located.fingerprint.size_bytes)).sum();
-            while !self.cx.env(|env| env.store.begin_copy(bytes)) {
-                self.cx.tick().await;
-            }
-            let (mut values, mut unused_bytes) = (vec![None; chunk.len()], 0);
-            let copied = async {
-                let of_the_rest = self.fetch(from, &chunk, &mut values).await?;
-                for (blob, value) in chunk.iter().zip(&values) {
-                    value.as_ref().map(|_| Offer::Given).or(of_the_rest).into_iter().for_each(|it| note(blob, it));
-                }
-                unused_bytes = bytes - values.iter().flatten().map(Value::size_bytes).sum::<u64>();
-                self.store(chunk, values).await
-            };
-            let copied = copied.await;
-            self.cx.env(|env| env.store.end_copy(unused_bytes));
-            if copied? == Stored::NotAll {
-                stored = Stored::NotAll;
-            }
-        }
-        Ok(stored)
     }
 
     pub(super) fn end_round(&self, unfound: u64) {
@@ -291,6 +259,8 @@ impl ValueRepair {
     /// A call whose answer has about `bytes` of values. A late answer is thrown away, and takes the link all the same. So
     /// each time that one is late the peer gets twice as long, and it gets less again once it is well in time.
     pub(super) async fn ask(&self, node: NodeId, op: Op, bytes: u64) -> Served<Reply> {
+        // It may come behind all of the window.
+        let bytes = bytes.max(self.windows.with(|windows| windows.open_bytes(node)));
         let doublings = self.state.with(|state| state.doublings.get(&node).copied().unwrap_or(0));
         let allowed = (PATIENCE + Duration::from_secs(bytes / LEAST_BYTES_PER_S)) * (1 << doublings);
         let began = self.cx.now();
@@ -307,7 +277,12 @@ impl ValueRepair {
     }
 
     /// Fills the gaps in `values` from one node, and returns what it says of those that are left.
-    async fn fetch(&self, node: NodeId, wanted: &[Located], values: &mut [Option<Value>]) -> Served<Option<Offer>> {
+    pub(super) async fn fetch(
+        &self,
+        node: NodeId,
+        wanted: &[Located],
+        values: &mut [Option<Value>],
+    ) -> Served<Option<Offer>> {
         let mut gaps: Vec<_> = wanted.iter().zip(values).filter(|(_, value)| value.is_none()).collect();
         let op = Op::Fetch(gaps.iter().map(|(located, _)| (located.key.clone(), located.version)).collect());
         let bytes = gaps.iter().map(|(located, _)| u64::from(located.fingerprint.size_bytes)).sum();
@@ -329,16 +304,19 @@ impl ValueRepair {
         Ok(of_the_rest)
     }
 
-    /// Takes a chunk off the front. It holds all of each of its keys' values.
     pub(super) fn next_chunk(&self, wanted: &mut Vec<Located>) -> Vec<Located> {
+        wanted.drain(..self.chunk_length(wanted)).collect()
+    }
+
+    /// How many of the first make a chunk. It holds all of each of its keys' values.
+    pub(super) fn chunk_length(&self, wanted: &[Located]) -> usize {
         let mut room_bytes = self.cx.env(|env| env.store.copy_chunk_bytes(2 * env.settings.message_bytes)) as i64;
         let fits = |of_one_key: &&[Located]| {
             let fits = room_bytes > 0;
             room_bytes -= of_one_key.iter().map(|located| i64::from(located.fingerprint.size_bytes)).sum::<i64>();
             fits
         };
-        let count: usize = wanted.chunk_by(|a, b| a.key == b.key).take_while(fits).map(<[_]>::len).sum();
-        wanted.drain(..count).collect()
+        wanted.chunk_by(|a, b| a.key == b.key).take_while(fits).map(<[_]>::len).sum()
     }
 
     /// Stores those that came, if there is room or soon will be.

@@ -55,9 +55,9 @@ impl Services {
     /// Each part gets the ones that it may call.
     pub fn new(cx: Cx) -> Self {
         let (router, inbox) = (Arc::new(Router::new(cx.clone())), Arc::<Shared<Inbox>>::default());
-        let repair = Arc::new(ValueRepair::new(cx.clone()));
-        let catch_up = Arc::new(CatchUp::new(cx.clone(), repair.clone()));
         let memory = Arc::new(Memory::new(cx.clone()));
+        let repair = Arc::new(ValueRepair::new(cx.clone(), memory.clone()));
+        let catch_up = Arc::new(CatchUp::new(cx.clone(), repair.clone()));
         let fills = Arc::new(Fills::new(cx.clone(), repair.clone()));
         let feeds = Arc::<Shared<Feeds>>::default();
         let leader = Arc::new(Leader::new(cx.clone(), router.clone(), repair.clone(), memory.clone(), feeds.clone()));
@@ -144,9 +144,9 @@ impl Services {
             Op::Locate(key) => Err(self.router.answer_locate(&key).await),
             Op::Fetch(wanted) => {
                 wanted.first().into_iter().for_each(|(key, _)| self.snapshots.keep(from, key));
-                Box::pin(self.repair.lend(wanted, u32::MAX)).await
+                Box::pin(self.repair.lend(from, wanted, u32::MAX)).await
             }
-            Op::FetchUnlessBusy(wanted, most_ahead) => Box::pin(self.repair.lend(wanted, most_ahead)).await,
+            Op::FetchUnlessBusy(wanted, most_ahead) => Box::pin(self.repair.lend(from, wanted, most_ahead)).await,
             Op::Leads(span) => {
                 crate::reads::await_own_disk(&self.cx, &span).await?;
                 Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span))))

@@ -24,6 +24,7 @@ mod former_nodes;
 mod gaps;
 mod hot_values;
 mod index_loss;
+mod late_sources;
 mod later_formats;
 mod leases;
 mod locks;

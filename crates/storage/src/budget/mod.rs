@@ -376,10 +376,12 @@ impl Budget {
 
     /// How large a step should be, so that clients don't queue behind it for long.
     pub fn step_bytes(&self, user: User, most_bytes: u64) -> u64 {
-        let bytes = match (self.shares[user as usize].bytes_per_s, self.saves.per_s as f64) {
+        // Hurried copies count themselves, so that a fast disk gets long steps beside few saves.
+        let beside = if user == User::Copies && self.duty.hurry { &self.traffic } else { &self.saves };
+        let bytes = match (self.shares[user as usize].bytes_per_s, self.saves.per_s) {
             (Some(bytes_per_s), _) => bytes_per_s * TICK_S / 2.0,
-            (None, 0.0) => f64::INFINITY,
-            (None, saves) => (saves * CHUNK_OF_TRAFFIC.as_secs_f64()).max(most_bytes as f64 / 16.0),
+            (None, 0) => f64::INFINITY,
+            (None, _) => (beside.per_s as f64 * CHUNK_OF_TRAFFIC.as_secs_f64()).max(most_bytes as f64 / 16.0),
         };
         (bytes as u64).clamp(1, most_bytes)
     }
