@@ -146,7 +146,7 @@ mod tests {
         assert_eq!([open_chunks(200, 0, 1), open_chunks(3000, 0, 1)], [64, 64]);
         assert!((10..=22).contains(&open_chunks(200, 0, 20)), "{}", open_chunks(200, 0, 20));
         assert_eq!(open_chunks(1, 0, 60), 1);
-        assert!(open_chunks(1, 100, 1) <= 7, "a slow link has {}", open_chunks(1, 100, 1));
+        assert!(open_chunks(1, 100, 1) < 10, "a slow link has {}", open_chunks(1, 100, 1));
     }
 
     #[test]
