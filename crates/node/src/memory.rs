@@ -60,10 +60,12 @@ pub enum Line {
     ReadAhead,
     /// Blobs that peers fetch.
     Lent,
+    /// Bases that are read only to see that they are intact, whoever asked.
+    Checks,
 }
 
 impl Line {
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 13] = [
         Self::SmallGets,
         Self::LargeGets,
         Self::Excerpts,
@@ -76,6 +78,7 @@ impl Line {
         Self::Rows,
         Self::ReadAhead,
         Self::Lent,
+        Self::Checks,
     ];
 
     pub fn of_get(bytes: u64) -> Self {
@@ -87,7 +90,7 @@ impl Line {
         match self {
             // Enough to keep a fast disk busy, and a second's work for a very slow one.
             Self::ScannedValues => 8 * MIB,
-            Self::SmallGets | Self::Excerpts | Self::ReadAhead => 16 * MIB,
+            Self::SmallGets | Self::Excerpts | Self::ReadAhead | Self::Checks => 16 * MIB,
             Self::LargeGets | Self::Listings | Self::Edits | Self::Batches | Self::Rows | Self::Lent => 32 * MIB,
             Self::Pages => 48 * MIB,
             // All that two nodes' front ends let through by default.
@@ -116,6 +119,8 @@ impl Line {
         match self {
             Self::SmallGets => 4,
             Self::Lent => 2,
+            // Its answer has no bytes.
+            Self::Checks => 1 << 20,
             _ => 1,
         }
     }
@@ -152,7 +157,13 @@ impl Memory {
         if need.caller == self.own_id
             && !matches!(
                 need.line,
-                Line::ScannedValues | Line::Excerpts | Line::Edits | Line::Batches | Line::Rows | Line::ReadAhead
+                Line::ScannedValues
+                    | Line::Excerpts
+                    | Line::Edits
+                    | Line::Batches
+                    | Line::Rows
+                    | Line::ReadAhead
+                    | Line::Checks
             )
         {
             return Some(self.reservation(Need { bytes: 0, ..need }));

@@ -82,6 +82,9 @@ pub enum Op {
     /// Format 7. The same, but it gives none if more reads than this wait for a drive that has one of them.
     #[n(210)]
     FetchUnlessBusy(#[n(0)] Vec<(Key, Version)>, #[n(1)] u32),
+    /// Format 8. `Client(Done)`, if the callee has just read these blobs of the key from its disk, and found them intact.
+    #[n(220)]
+    CheckBases(#[n(0)] Key, #[n(1)] Vec<Version>),
     /// `Part`. Takes a snapshot of all that the callee leads within the span, and puts off those ranges' commits.
     #[n(5)]
     OpenPart {

@@ -267,7 +267,8 @@ impl Message {
             Self::Call { op: Op::ReadState(_) | Op::ReadStates(_) | Op::Locate(_), .. } => Lane::Control,
             Self::Call { op: Op::Fate(_) | Op::Bar(..) | Op::Withdraw(_) | Op::Backlogged, .. }
             | Self::Return { result: Ok(Reply::Verdict(_)), .. } => Lane::Control,
-            // Writes wait while a scan's cut is made, and while a batch has locked their keys.
+            // Writes wait while their bases are checked, while a scan's cut is made, and while a batch has locked their keys.
+            Self::Call { op: Op::CheckBases(..), .. } => Lane::Control,
             Self::Call { op: Op::Ruling { .. } | Op::Resolve { .. }, .. }
             | Self::Return { result: Ok(Reply::Ruling(_) | Reply::Prepared(_) | Reply::Conflict), .. } => Lane::Control,
             Self::Call { op: Op::Leads(_) | Op::OpenPart { .. } | Op::ConfirmPart(..) | Op::ClosePart(_), .. }

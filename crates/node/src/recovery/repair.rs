@@ -158,7 +158,7 @@ impl ValueRepair {
         Ok(if is_partial { Reply::ValuesAtHand(values) } else { Reply::Values(values) })
     }
 
-    fn locate(&self, replicas: &Replicas, store: &Store, key: &Key, name: Version) -> Result<Option<Located>> {
+    pub fn locate(&self, replicas: &Replicas, store: &Store, key: &Key, name: Version) -> Result<Option<Located>> {
         let unapplied = || locate_unapplied(store, replicas.owner(key)?.range().id, key, name);
         let has_histories = replicas.owner(key).is_none_or(|own| own.stamps().has_histories() || !own.is_complete())
             || key.is_in_history();

@@ -147,6 +147,7 @@ impl Services {
                 Box::pin(self.repair.lend(from, wanted, u32::MAX)).await
             }
             Op::FetchUnlessBusy(wanted, most_ahead) => Box::pin(self.repair.lend(from, wanted, most_ahead)).await,
+            Op::CheckBases(key, bases) => Box::pin(self.leader.encoder.spread.check(&key, &bases)).await.map(|()| DONE),
             Op::Leads(span) => {
                 crate::reads::await_own_disk(&self.cx, &span).await?;
                 Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span))))

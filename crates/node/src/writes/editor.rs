@@ -4,7 +4,7 @@
 //! found for. So every answer is linearizable, and has its receipt.
 //!
 //! A short patch joins the item's tail, as it came, and the value is not even read. When the tail is full, the new value
-//! is stored as a put's would be. As with a delta, a tail is begun only on a blob that all members hold.
+//! is stored as a put's would be. As with a delta, a tail grows only on blobs that have [spread](super::spread).
 //! `journal/edits.md` has the costs.
 //!
 //! A [put that comes as a patch](PatchedPut) goes the same way. But its client has the value, so whatever would refuse or
@@ -24,8 +24,8 @@ use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{Action, EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
 use oncekv_types::{
-    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, RangeId, Value,
-    Versions, is_derived,
+    Claim, Error, Few, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, RangeId,
+    Value, Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -53,6 +53,8 @@ pub struct Draft<'a> {
     key: &'a Key,
     record: Option<Arc<Record>>,
     idempotency_keys: Vec<String>,
+    /// An edit of this round has found its blobs safe to build on.
+    is_extended: bool,
     /// No more edits go into the round: none was waiting, or the last took the value's bytes.
     pub is_closed: bool,
 }
@@ -77,7 +79,7 @@ impl Editor {
                 self.cx.env(|env| env.store.look_up_to_replace(key))?
             }
         };
-        Ok(Draft { key, record, idempotency_keys: Vec::new(), is_closed: false })
+        Ok(Draft { key, record, idempotency_keys: Vec::new(), is_extended: false, is_closed: false })
     }
 
     /// Completes the edit's write. `has_more` says that other edits wait behind this one.
@@ -124,7 +126,8 @@ impl Editor {
         let kept = || item.attributes.iter().filter(|(name, _)| !is_derived(name));
         let joins_tail = put.is_none_or(|put| kept().eq(put.attributes.iter()))
             && self.fits_tail(draft.key, item, &asked.patch, size_bytes, has_more)
-            && self.may_extend(asked.write.range, Some(record)).await;
+            && (draft.is_extended || self.may_extend(asked.write.range, draft.key, Some(record)).await);
+        draft.is_extended = joins_tail;
         if !joins_tail || !claims.is_empty() {
             draft.is_closed = true;
             // The blobs, a delta's base, and the value as they give it, as the patches make it, and as it is moved about.
@@ -185,11 +188,13 @@ impl Editor {
     }
 
     /// Whether the blobs of a record in a range that is led here are safe to build on.
-    pub async fn may_extend(&self, range: RangeId, record: Option<&Record>) -> bool {
+    pub async fn may_extend(&self, range: RangeId, key: &Key, record: Option<&Record>) -> bool {
         let Some(Record { item, .. }) = record.filter(|record| self.encoder.has_all_blobs(record)) else {
             return false;
         };
-        item.tail.is_some() || self.encoder.spreads(range, item.blob().version).await
+        let is_built_on = |blob| item.tail.is_some() || blob != item.blob();
+        let bases: Few<_> = item.blobs().map(|blob| (blob.version, is_built_on(blob))).collect();
+        self.encoder.spread.allows(range, key, &bases).await
     }
 
     /// Each checkpoint writes a changed tail again, and each fold a delta or the whole value. Their sum is least for a

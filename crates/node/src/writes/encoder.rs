@@ -4,21 +4,20 @@
 //! A delta is made only from a base that this node has applied. Whether that is still the key's base is decided when
 //! the delta applies, on every replica alike. The checks here only make it rare that it isn't.
 //!
-//! Followers take a delta without reading its base, which may have been damaged since they wrote it. So the first delta
-//! on a base is made only once all members hold the base. One damaged copy and one node away then still leave a copy.
-//! See `journal/damaged-bases.md`.
+//! Nor is one made on a base that has not [spread](super::spread) far enough.
 
-use super::bases::{BaseCache, BaseReads, Found, Odds, Part, Replacing};
+use super::{
+    bases::{BaseCache, BaseReads, Found, Odds, Part, Replacing},
+    spread::Spread,
+};
 use crate::{
     cx::Cx,
-    replicas::Replica,
     scheduler::Backlog,
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use oncekv_codec::{Ancestry, Comparison, Difference, Encoded, ExpandedBase};
-use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, Record, Result};
 use oncekv_types::{Blob, Error, Form, Item, Key, Limit, RangeId, Span, Value, Version};
 use oncekv_wire::Refusal;
@@ -26,8 +25,6 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 /// A put goes whole rather than wait longer for its key's record.
 const RECORD_PATIENCE: Duration = Duration::from_millis(100);
-/// Nor does it wait longer for a base that was just written to reach the last member.
-const SPREAD_PATIENCE: Duration = Duration::from_millis(30);
 /// Giving up has the client send the value, which costs a node that is only busy more than the wait does.
 const FOLD_PATIENCE: Duration = Duration::from_secs(1);
 /// A longer search for a sketch's marks leaves the loop.
@@ -36,6 +33,7 @@ const QUICK_SEARCH_BYTES: usize = 16 << 10;
 pub struct Encoder {
     cx: Cx,
     state: Shared<State>,
+    pub spread: Spread,
 }
 
 struct State {
@@ -62,8 +60,8 @@ struct Subject<'a> {
 #[derive(Clone, Copy)]
 struct Prospect {
     ancestry: Ancestry,
-    /// The key's current value is a delta already.
-    has_deltas: bool,
+    /// The key's current value is a delta already, or has a tail.
+    is_built_on: bool,
     /// Nothing speaks for it but the range's odds.
     is_guess: bool,
 }
@@ -74,7 +72,7 @@ struct BaseBlob {
 }
 
 impl Encoder {
-    pub fn new(cx: Cx) -> Self {
+    pub fn new(cx: Cx, spread: Spread) -> Self {
         let bases = BaseCache::new(cx.env(|env| env.settings.base_cache_bytes));
         let state = State {
             bases,
@@ -83,7 +81,7 @@ impl Encoder {
             base_reads: BaseReads::default(),
             busy: Backlog::default(),
         };
-        Self { cx, state: Shared::new(state) }
+        Self { cx, state: Shared::new(state), spread }
     }
 
     /// A write that is no delta has been queued.
@@ -199,9 +197,9 @@ impl Encoder {
         let is_fit = match encoded.form {
             Form::Compressed { .. } => self.cx.env(|env| env.settings.compression.covers(key)),
             Form::Delta { base, .. } => {
+                let is_built_on = old.is_some_and(|old| old.keeps_earlier() && old.base_version() == base.blob.version);
                 self.cx.env(|env| env.settings.compression.keeps_earlier(key))
-                    && ((has_deltas && old.map(Item::base_version) == Some(base.blob.version))
-                        || self.spreads(range, base.blob.version).await)
+                    && self.spread.allows(range, key, &[(base.blob.version, is_built_on)]).await
                     && self.is_base(key, base.blob.version)?
             }
             Form::Plain | Form::Sketched { .. } | Form::Rewritten { .. } => false,
@@ -341,7 +339,7 @@ impl Encoder {
             Some(_) => self.is_alike(item, value).await,
             None => put.looks_compressible && (has_deltas || self.state.with(|state| state.odds.should_try(range))),
         };
-        Ok(is_likely.then_some(Prospect { ancestry, has_deltas, is_guess }))
+        Ok(is_likely.then_some(Prospect { ancestry, is_built_on: item.keeps_earlier(), is_guess }))
     }
 
     async fn is_alike(&self, item: &Item, value: &Value) -> bool {
@@ -357,7 +355,7 @@ impl Encoder {
     async fn base_blob(&self, put: &Subject<'_>, prospect: Prospect) -> Result<Option<BaseBlob>> {
         let Blob { version: base, fingerprint } = prospect.ancestry.base.blob;
         if prospect.ancestry.is_spent(put.value.size_bytes())
-            || !(prospect.has_deltas || self.may_spread(put, base).await)
+            || !self.may_build_on(put, base, prospect.is_built_on).await
         {
             return Ok(None);
         }
@@ -389,32 +387,11 @@ impl Encoder {
     }
 
     /// A follower can only guess, and its leader checks.
-    async fn may_spread(&self, put: &Subject<'_>, base: Version) -> bool {
+    async fn may_build_on(&self, put: &Subject<'_>, base: Version, is_built_on: bool) -> bool {
         match put.part {
-            Part::Leader => self.spreads(put.range, base).await,
-            Part::Follower => self.cx.with(|replicas, env| {
-                replicas.get(put.range).is_some_and(|own| own.range().voters().all(|node| env.peers.is_able(node)))
-            }),
+            Part::Leader => self.spread.allows(put.range, put.key, &[(base, is_built_on)]).await,
+            Part::Follower => is_built_on || self.spread.may_allow(put.range),
         }
-    }
-
-    /// Whether all members hold the base. It waits a moment for those that are about to.
-    pub async fn spreads(&self, range: RangeId, base: Version) -> bool {
-        let deadline = self.cx.now() + SPREAD_PATIENCE;
-        let Some(by) = self.cx.with(|replicas, _| Some(replicas.get(range)?.group().applied().index)) else {
-            return false;
-        };
-        while !self.cx.with(|replicas, env| replicas.get(range).is_some_and(|it| it.has_spread(base, by, &env.peers))) {
-            let all_are_near = self.cx.with(|replicas, env| {
-                let group = replicas.get(range).map(Replica::group);
-                group.is_some_and(|group| group.range().voters().all(|node| group.is_near(node, &env.peers)))
-            });
-            if !all_are_near || self.cx.now() >= deadline {
-                return false;
-            }
-            self.cx.sleep_exactly(SPREAD_PATIENCE / 10).await;
-        }
-        true
     }
 
     async fn patiently<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {

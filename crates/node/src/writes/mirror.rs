@@ -128,7 +128,7 @@ impl Leader {
             blob.iter().for_each(|blob| self.encoder.cache(name, own_copy(blob)));
         }
         let has_spread = self.cx.env(|env| env.settings.compression.deltas)
-            && (record.item.keeps_earlier() || self.encoder.spreads(range, name).await);
+            && self.encoder.spread.allows(range, key, &[(name, record.item.keeps_earlier())]).await;
         Ok(blob.map(|blob| HeldBase { base, blob, has_spread }))
     }
 }

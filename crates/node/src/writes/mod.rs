@@ -23,6 +23,7 @@ mod repeats;
 mod revived_rules;
 pub mod rules;
 pub mod spans;
+mod spread;
 mod stage;
 mod turns;
 mod uplinks;

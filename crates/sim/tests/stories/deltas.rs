@@ -1,6 +1,6 @@
 //! Drafts that are stored compressed, or as their difference from a base.
 
-use crate::{members, tell, time_to_write, version};
+use crate::{checked_bases::count_checks, members, tell, time_to_write, version};
 use oncekv_service::{Health, Request, Response};
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
 use oncekv_types::{ByteRange, Change, Error, Form, Item, Key, Space, Value, Write};
@@ -165,18 +165,20 @@ fn deltas_go_on_once_a_dead_member_has_lost_its_vote_and_it_gets_their_bases_whe
 }
 
 #[test]
-fn deltas_go_on_within_seconds_of_a_zone_s_loss_and_its_nodes_get_their_bases_when_they_return() {
+fn deltas_need_no_check_within_seconds_of_a_zone_s_loss_and_its_nodes_get_their_bases_when_they_return() {
     tell(Shape { nodes: 6, founders: 6, zones: 3, ..uncached() }, |cluster| {
         cluster.sleep(secs(30));
         let [leader, _, dead] = members(cluster, "k");
         let zone = [dead, (dead + 3) % 6];
         let mut text = None;
-        for (lost, blobs) in zone.into_iter().zip([1, 2]) {
+        for (lost, is_checked) in zone.into_iter().zip([true, false]) {
             cluster.kill(lost);
             cluster.sleep(secs(5));
+            let checks = count_checks(cluster, |_, _| false);
             save(cluster, leader, "k", Some(100_000));
             text = Some(save(cluster, leader, "k", None));
-            assert_eq!(read(cluster, leader, "k").0.blobs().count(), blobs);
+            assert_eq!(read(cluster, leader, "k").0.blobs().count(), 2);
+            assert_eq!(checks.get() > 0, is_checked);
         }
         zone.into_iter().for_each(|node| cluster.start(node));
         cluster.wait_until_healthy();

@@ -7,6 +7,7 @@ mod batches;
 mod brief_keys;
 mod catch_up;
 mod changes;
+mod checked_bases;
 mod cleanup;
 mod clocks;
 mod damage;

@@ -36,6 +36,13 @@ fn drives() {
 }
 
 #[test]
+fn checked_bases() {
+    let mut golden = Golden::default();
+    golden.record(oncekv_wire::Op::CheckBases(key(), vec![UNIQUE]));
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn purged_folders() {
     let (mut golden, folders) = (Golden::default(), vec![(Stamp(2), FolderDigest::around(&span()))]);
     let purged = format::decode::<PurgedFolders>(&format::encode(&(Stamp(1), folders))).unwrap();

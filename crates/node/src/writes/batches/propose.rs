@@ -199,7 +199,7 @@ impl Leader {
         let mut entries = Vec::new();
         for clause in clauses.iter_mut().filter(|clause| clause.extended().is_some()) {
             let record = self.cx.env(|env| env.store.look_up_to_replace(&clause.key))?;
-            if !self.editor.may_extend(proposer.range, record.as_deref()).await {
+            if !self.editor.may_extend(proposer.range, &clause.key, record.as_deref()).await {
                 return Ok(None);
             }
             let (deed, (staged, _)) = (clause.deed.clone(), self.take_staged(proposer, clause)?);

@@ -382,7 +382,7 @@ pub const BUGS: [Bug; 92] = [
     },
     Bug {
         name: "delta-before-its-base-has-spread",
-        edit: ("crates/node/src/writes/encoder.rs", "it.has_spread(base", "true || it.has_spread(base"),
+        edit: ("crates/node/src/writes/spread.rs", "own.has_spread(base", "true || own.has_spread(base"),
     },
     Bug {
         name: "merge-by-the-clock",
