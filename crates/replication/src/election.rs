@@ -12,6 +12,7 @@ use rand::{Rng, RngExt};
 const TURN_TICKS: u64 = 3;
 /// A vote takes a sync at each end, and a busy disk makes each wait.
 const VOTE_TICKS: u64 = 8;
+const MOST_DOUBLINGS: u64 = 3;
 /// Two nodes notice within this long of each other that a third has gone silent.
 const NOTICE_TICKS: u64 = 4;
 /// Until it has a successor, a former leader says again that it has stopped. The first time may have been lost.
@@ -48,6 +49,12 @@ fn turn(raft: &Consensus, around: &impl Surroundings) -> u64 {
         .voters()
         .filter(|&node| around.is_able(node) && !around.is_overdue(node) && place(node) < place(raft.node()))
         .count() as u64
+}
+
+/// How long the election for that term may take. It doubles with each term since the last leader's, or else on disks that
+/// are slow enough, each election would be cut short by the next.
+fn vote_ticks(raft: &Consensus, term: Term) -> u64 {
+    VOTE_TICKS << term.0.saturating_sub(raft.last().term.0 + 1).min(MOST_DOUBLINGS)
 }
 
 impl Election {
@@ -159,7 +166,7 @@ impl Election {
                     }
                     raft.step_down();
                 }
-                self.stand_at = Some(now + VOTE_TICKS + turn(raft, around));
+                self.stand_at = Some(now + vote_ticks(raft, term) + turn(raft, around));
             }
             // The candidate is behind this replica, which therefore need not wait for its turn.
             Body::Vote { pre: true, .. } if raft.is_follower() => self.stand_at = Some(now),
@@ -172,7 +179,7 @@ impl Election {
             self.failovers += u64::from(std::mem::replace(&mut self.was_led, true));
         }
         if raft.is_candidate() && !was_candidate {
-            self.stand_at = Some(now + VOTE_TICKS + turn(raft, around) * TURN_TICKS);
+            self.stand_at = Some(now + vote_ticks(raft, raft.term()) + turn(raft, around) * TURN_TICKS);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod broken_links;
 mod lost_zones;
+mod slow_disks;
 
 use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_service::{NodeStatus, Order, Request};
