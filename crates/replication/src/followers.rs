@@ -3,8 +3,8 @@
 //! Invariant: Raft counts an acknowledgement only once the leader's own disk has the entry too. The one way past that is
 //! [`crate::Group::commit_unsynced`].
 
-use crate::{Surroundings, consensus::Consensus, election::ticket, lag::Lag};
-use oncekv_types::{LogIndex, NodeId, Position, ReplicaId, Term};
+use crate::{Surroundings, consensus::Consensus, election::ticket, lag::Lag, learner::Learning};
+use oncekv_types::{LogIndex, Member, NodeId, Position, ReplicaId, Role, Term};
 use oncekv_wire::{Body, FollowerState};
 use std::collections::BTreeMap;
 
@@ -31,6 +31,8 @@ struct Follower {
     /// The commit index at the last two heartbeats. A follower that has the older of them keeps up.
     commits: [LogIndex; 2],
     lag: Lag,
+    /// It matters only for a learner.
+    learning: Learning,
     /// What it had, and what was due, when [`Followers::take_progress`] last saw it sound.
     counted: Option<(LogIndex, LogIndex)>,
 }
@@ -94,17 +96,26 @@ impl Followers {
         self.is_sound(raft, node, around) && (node == raft.node() || self.get(raft, node).is_some_and(near))
     }
 
+    pub fn is_past_deadline(&self, raft: &Consensus, learner: NodeId, now: u64) -> bool {
+        self.get(raft, learner).is_some_and(|follower| follower.learning.is_past_deadline(now))
+    }
+
     pub fn is_catching_up(&self, raft: &Consensus, node: NodeId) -> bool {
         self.get(raft, node).is_some_and(|follower| follower.state == Some(FollowerState::CatchingUp))
     }
 
     pub fn throttle_writes(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
-        raft.range().voters().any(|node| {
-            let throttles = |follower: &Follower| follower.lag.throttles_writes(raft.matched(node), around.tick());
-            self.get(raft, node).is_some_and(throttles)
-                && !around.is_outpaced(node)
-                && !around.is_overdue(node)
-                && self.is_sound(raft, node, around)
+        raft.range().members.iter().any(|&Member { node, role, .. }| {
+            let throttles = |follower: &Follower| match role {
+                Role::Learner { .. } => {
+                    follower.learning.throttles_writes(around.tick()) && self.current_state(raft, node).is_none()
+                }
+                _ if role.votes() => {
+                    follower.lag.throttles_writes(raft.matched(node), around.tick()) && !around.is_outpaced(node)
+                }
+                _ => false,
+            };
+            self.get(raft, node).is_some_and(throttles) && !around.is_overdue(node) && self.is_sound(raft, node, around)
         })
     }
 
@@ -161,7 +172,9 @@ impl Followers {
             if member.node == raft.node() || !around.is_up(member.node) {
                 continue;
             }
+            let has_copy = self.is_following(raft, member.node);
             let follower = self.get_mut(raft, member.replica);
+            follower.learning.on_tick(now, has_copy);
             let is_idle = follower.state == Some(FollowerState::Sound) && follower.applied == last;
             // Idle ranges send theirs at different ticks.
             let pause = if is_idle {

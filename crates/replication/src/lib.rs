@@ -36,6 +36,7 @@ mod footprint;
 mod group;
 mod inquiry;
 mod lag;
+mod learner;
 mod leaving;
 mod members;
 mod outbox;

@@ -88,7 +88,21 @@ impl Group {
         change
             .and_then(|(incoming, outgoing)| self.swap(incoming, outgoing, around))
             .or_else(|| self.move_on(around, is_gone))
+            .or_else(|| self.end_late_move(around))
             .or_else(|| self.end_standing_in(around))
+    }
+
+    /// A learner that is still behind at its deadline goes. One that only waits for other members to get what they lack
+    /// is a copy worth keeping, so it joins the voters, and placement finds a member too many.
+    fn end_late_move(&self, around: &impl Surroundings) -> Option<Step> {
+        let range = self.range();
+        let learner = range.nodes().find(|&node| range.is_learner(node) && self.is_past_deadline(node, around))?;
+        // Beside a voter that is away, a fourth would make each of the others vital. That one's suspension ends the wait.
+        let has_seat = range.voters().all(|node| around.is_able(node));
+        match self.is_near(learner, around) || self.only_lacks_values(learner, around) {
+            true => self.swap(Some(learner), None, around).filter(|_| has_seat),
+            false => Some(self.without(learner)),
+        }
     }
 
     /// The next step for a retired member. One that may have a value's last copy stays, as a suspended one does.

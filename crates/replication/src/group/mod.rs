@@ -512,7 +512,12 @@ impl Group {
         self.is_sound(node, around) && !self.is_near(node, around)
     }
 
-    /// Whether new writes should wait for a voter that is falling behind.
+    /// See [`crate::learner`].
+    pub(crate) fn is_past_deadline(&self, learner: NodeId, around: &impl Surroundings) -> bool {
+        self.followers.is_past_deadline(&self.raft, learner, around.tick())
+    }
+
+    /// Whether new writes should wait for a member that is falling behind.
     pub fn waits_for_a_follower(&self, around: &impl Surroundings) -> bool {
         self.followers.throttle_writes(&self.raft, around)
     }

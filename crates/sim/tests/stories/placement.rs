@@ -1,6 +1,7 @@
 //! Nodes that join, leave and die, and placement itself going down.
 
 mod broken_links;
+mod late_moves;
 mod lost_zones;
 mod slow_disks;
 

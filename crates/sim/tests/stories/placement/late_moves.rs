@@ -1,0 +1,111 @@
+//! Every move ends, or is given up.
+
+use crate::{fill, members, route, tell};
+use oncekv_service::{Order, Request};
+use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_types::{Descriptor, Epoch, Key, Space};
+use oncekv_wire::{Body, FollowerState, GroupMessage, Message};
+use std::time::Duration;
+
+const DISK_BYTES_PER_S: u64 = 4 << 20;
+
+fn range(cluster: &mut Cluster) -> Descriptor {
+    route(cluster, &Key::new(Space::User, "k")).range
+}
+
+/// Returns the follower that is to stay, the one that is to leave, and a new node.
+fn cast(cluster: &mut Cluster) -> [usize; 3] {
+    cluster.script.orders = Some(Vec::new());
+    fill(cluster, 0, 0..16, 40_000);
+    let ([_, stays, leaves], new) = (members(cluster, "k"), cluster.join());
+    cluster.sleep(secs(3));
+    [stays, leaves, new]
+}
+
+fn begin_move(cluster: &mut Cluster, leaves: usize, new: usize) {
+    let (before, add, remove) = (range(cluster), Some((cluster.id(new), Epoch::default())), Some(cluster.id(leaves)));
+    cluster.script.orders = Some(vec![Order::Move { range: before.id, generation: before.generation, add, remove }]);
+}
+
+/// Sixteen callers put as fast as the voters' disks take it, while the learner's has this part of their speed.
+/// Returns the range after that time, and whether the new node has replaced the old.
+fn move_under_load(cluster: &mut Cluster, percent: u64, time: Duration) -> (Descriptor, bool) {
+    let [_, leaves, new] = cast(cluster);
+    begin_move(cluster, leaves, new);
+    cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(DISK_BYTES_PER_S)));
+    cluster.machines[new].cap_disk(Some(DISK_BYTES_PER_S * percent / 100));
+    let (end, mut open, mut sent) = (cluster.now + time, Vec::new(), 0);
+    while cluster.now < end {
+        open.retain(|&id| cluster.answer(id).is_none());
+        while open.len() < 16 {
+            sent += 1;
+            let write = cluster.write(&Load::key(sent), Some(40_000));
+            open.push(cluster.submit(0, Request::Write(write)));
+        }
+        cluster.sleep(ms(2));
+    }
+    let after = range(cluster);
+    cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(None));
+    let has_moved = after.member(cluster.id(new)).is_some() && after.member(cluster.id(leaves)).is_none();
+    (after, has_moved)
+}
+
+fn roomy() -> Shape {
+    let mut shape = Shape::default();
+    (shape.settings.storage.capacity_bytes, shape.settings.range_max_bytes) = (2 << 30, 1 << 30);
+    shape
+}
+
+#[test]
+fn writes_wait_for_a_learner_that_is_somewhat_slower_than_the_voters() {
+    tell(roomy(), |cluster| {
+        let (range, has_moved) = move_under_load(cluster, 70, secs(20));
+        assert!(has_moved, "{range:?}");
+    });
+}
+
+#[test]
+fn a_learner_that_never_comes_near_is_given_up() {
+    tell(Shape::default(), |cluster| {
+        let [_, leaves, new] = cast(cluster);
+        cluster.set_load(Some(Load { write_percent: 100, ..Load::default() }));
+        cluster.script.drag = Some(Box::new(move |node, _| if node == new { ms(200) } else { ms(0) }));
+        // It copies the range, and then gets no entry.
+        let is_append = |message: &GroupMessage| matches!(message.body, Body::Append { .. });
+        cluster.script.censor =
+            Some(Box::new(move |_, to, message| to == new && matches!(message, Message::Group(it) if is_append(it))));
+        begin_move(cluster, leaves, new);
+        cluster.sleep(secs(10));
+        assert!(range(cluster).is_learner(cluster.id(new)), "{:?}", range(cluster));
+        cluster.sleep(secs(40));
+        let after = range(cluster);
+        assert!(after.is_settled() && after.member(cluster.id(leaves)).is_some(), "{after:?}");
+        cluster.set_load(None);
+        cluster.script.drag = None;
+    });
+}
+
+#[test]
+fn a_learner_joins_the_voters_if_a_member_that_stays_never_ends_its_copy() {
+    tell(Shape::default(), |cluster| {
+        let [stays, leaves, new] = cast(cluster);
+        let copier = range(cluster).member(cluster.id(stays)).unwrap().replica;
+        cluster.script.alter = Some(Box::new(move |_, message| {
+            if let Message::Group(GroupMessage { from, body: Body::HeartbeatReply { state, .. }, .. }) = message
+                && *from == copier
+            {
+                *state = FollowerState::CatchingUp;
+            }
+        }));
+        cluster.set_load(Some(Load { write_percent: 100, ..Load::default() }));
+        cluster.sleep(secs(1));
+        begin_move(cluster, leaves, new);
+        cluster.sleep(secs(10));
+        assert!(range(cluster).is_learner(cluster.id(new)), "{:?}", range(cluster));
+        cluster.sleep(secs(30));
+        let after = range(cluster);
+        assert!(after.is_settled() && after.voters().count() == 4, "{after:?}");
+        cluster.set_load(None);
+        cluster.script.alter = None;
+    });
+}
