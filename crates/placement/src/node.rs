@@ -74,6 +74,9 @@ pub struct Node {
     pub stalled_since: Option<Moment>,
     /// Likewise, that it can't reach some node which others can.
     pub apart_since: Option<Moment>,
+    /// When a report last said that entries queue for its disk, or that it has handed over its ranges for a short stall.
+    pub backlogged_at: Option<Moment>,
+    pub backlog_lasts: Streak,
     /// Whether it has looked whole since it last started or was down. Its counts trail every move and split, so the
     /// latest alone would often say no.
     pub recovered: bool,

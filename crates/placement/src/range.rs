@@ -43,6 +43,14 @@ pub struct Lineage {
     pub futile_splits: u32,
 }
 
+/// What has been done to get a range split, since its bounds last changed.
+#[derive(Clone, Copy, Default)]
+pub struct SplitAttempts {
+    pub moves_given_up: u32,
+    /// Since the last of those.
+    pub is_ordered: bool,
+}
+
 /// A move, split or hand-over, or several in quick succession, of a range whose voters were all caught up.
 #[derive(Clone, Copy)]
 struct PlannedChange {
@@ -95,8 +103,9 @@ pub struct Range {
     pub keeps_leader_until: Moment,
     /// The last node that it was ordered off, and when.
     pub left: Option<(Slot, Moment)>,
-    /// Whether nothing but balance needs its last move.
-    pub moves_for_balance: bool,
+    /// When it was last seen to be settled, or was first seen.
+    pub settled: Moment,
+    pub split_attempts: SplitAttempts,
     pub footprint: Footprint,
 }
 
@@ -121,7 +130,8 @@ impl Range {
             warm: now,
             keeps_leader_until: now,
             left: None,
-            moves_for_balance: false,
+            settled: now,
+            split_attempts: SplitAttempts::default(),
             footprint: Footprint::default(),
         }
     }
@@ -196,7 +206,10 @@ impl Range {
             (self.elected, self.keeps_leader_until) = (now, now);
         }
         if route.range.span != self.route.range.span {
-            (self.resized, self.pairing) = (now, None);
+            (self.resized, self.pairing, self.split_attempts) = (now, None, SplitAttempts::default());
+        }
+        if self.route.range.is_settled() {
+            self.settled = now;
         }
         self.route = route;
     }

@@ -41,12 +41,22 @@ impl Planner<'_> {
         // It would refuse puts that the others take without it.
         let has_room = !(node.metrics.disk.lacks_drive() && node.metrics.disk.refuses_puts());
         node.recovered
+            && (self.has_rested(node) || self.must_leave())
             && is_current
             && has_room
             && !node.pace.is_slow()
             && !node.is_flapping
             && node.is_fit(self.now, self.settings)
             && is_as_reachable
+    }
+
+    /// No leader hands over to a node whose disk is behind. And one that has just stalled would soon hand everything back,
+    /// which only a leader in great need still gains by.
+    fn has_rested(&self, node: &Node) -> bool {
+        let is_recent = |at| self.now - at < self.settings.load_window;
+        let leader = self.node(self.leader);
+        let is_in_need = leader.is_swamped() || (leader.strain.is_spared() && node.strain.is_at_ease());
+        !node.metrics.backlogged && (is_in_need || !node.backlogged_at.is_some_and(is_recent))
     }
 
     fn must_leave(&self) -> bool {

@@ -56,7 +56,6 @@ impl Planner<'_> {
             });
             if to.is_some() {
                 self.order_move(id, to, Some(from));
-                self.atlas.ranges.get_mut(&id).expect("just ordered").moves_for_balance = true;
             }
         }
     }

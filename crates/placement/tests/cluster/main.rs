@@ -6,4 +6,6 @@ mod load;
 mod model;
 mod repair;
 mod reports;
+mod rest;
+mod splits;
 mod stand_ins;

@@ -157,12 +157,15 @@ fn a_catch_up_that_copies_ranges_in_turn_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 16 << 10), return_after_a_minute);
 }
 
+/// Its wrong looks come many at a time, so it takes more seeds.
 #[test]
 fn a_catch_up_of_ranges_that_keep_splitting_is_estimated_to_a_factor_of_two() {
-    assert_in_time(check_estimates(with_many_ranges(3, 16 << 10), NEW_KEYS, BUSY, return_after_a_minute));
+    let runs = watch_runs(12, with_many_ranges(3, 16 << 10), NEW_KEYS, BUSY, return_after_a_minute);
+    assert_few_are_wrong(&runs);
+    assert_in_time(most_seconds(&runs));
 }
 
-/// Its wrong looks come many at a time, so it takes more seeds.
+/// Likewise.
 #[test]
 fn a_catch_up_is_estimated_to_a_factor_of_two_though_new_keys_take_all_of_the_disks() {
     assert_few_are_wrong(&watch_runs(16, with_many_ranges(3, 16 << 10), NEW_KEYS, SATURATED, return_after_a_minute));

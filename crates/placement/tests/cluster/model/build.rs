@@ -22,6 +22,7 @@ pub struct Layout {
     /// The chance of a message being lost, of its being repeated, and of its being late.
     pub fault_rate: f64,
     pub keeps_routes: bool,
+    pub refuses_splits: bool,
     pub repair_after: Duration,
     pub seed: u64,
 }
@@ -41,6 +42,7 @@ impl Layout {
             send_bytes_per_s: 50 * MIB,
             fault_rate: 0.03,
             keeps_routes: false,
+            refuses_splits: false,
             repair_after: Duration::from_secs(8),
             seed: 1,
         }
@@ -132,6 +134,9 @@ impl Cluster {
                 overwritten_percent: 0,
                 leads_with_ease: None,
                 late_ms: 0,
+                loop_load: None,
+                backlogged_until: Moment::default(),
+                written_bytes: 0,
                 led: BTreeSet::new(),
                 next_report: self.now + STEP * self.rng.random_range(0..10),
                 info,

@@ -4,6 +4,7 @@
 //! is replaced, and every order is checked against the rules that must never be broken.
 
 mod build;
+mod loops;
 mod measure;
 mod orders;
 mod traffic;
@@ -49,6 +50,10 @@ pub struct Node {
     pub leads_with_ease: Option<usize>,
     /// They take this much more in any case.
     pub late_ms: u64,
+    /// The load that fills its loop. `None` if that costs nothing.
+    pub loop_load: Option<f64>,
+    backlogged_until: Moment,
+    written_bytes: u64,
     reporter: Reporter,
     led: BTreeSet<RangeId>,
     next_report: Moment,
@@ -68,6 +73,8 @@ pub struct Costs {
     pub moves: u64,
     pub moved_bytes: u64,
     pub hand_overs: u64,
+    pub refused_hand_overs: u64,
+    pub written_bytes: u64,
     pub splits: u64,
     pub merges: u64,
     pub ranges_reported: u64,
@@ -142,6 +149,10 @@ impl Cluster {
             self.elect();
             self.serve_traffic();
             self.count();
+            for node in self.nodes.values_mut() {
+                node.written_bytes += node.load as u64;
+                self.costs.written_bytes += node.load as u64;
+            }
         }
         let due = self.nodes.iter().filter(|(_, node)| node.up && node.next_report <= self.now);
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -203,6 +214,7 @@ impl Cluster {
         let sending = self.copies.iter().filter(|(range, _)| self.nodes[&id].led.contains(range));
         let copied_bytes = sending.map(|(range, (_, left))| self.ranges[range].bytes.saturating_sub(*left)).sum();
         let (now, hole_percent) = (self.now, self.layout.hole_percent);
+        let (round_trip_us, backlogged) = (self.round_trip_us(id), self.is_backlogged(id));
         let node = self.node(id);
         node.reporter.set_backlog(Backlog { missed_bytes: 0, copied_bytes });
         node.next_report = now + Duration::from_secs(1);
@@ -212,13 +224,13 @@ impl Cluster {
             used_bytes: node.bytes + node.capacity_bytes / 100 * hole_percent,
             available_bytes: node.capacity_bytes.saturating_sub(node.bytes),
             full: node.bytes > node.capacity_bytes / 20 * 19,
+            written_bytes_total: node.written_bytes,
             ..DiskMetrics::default()
         };
-        let round_trip_us =
-            node.leads_with_ease.map(|most| 1000 * (1 + node.late_ms + node.led.len().saturating_sub(most) as u64));
         node.reporter.report(NodeMetrics {
             delays: round_trip_us.map(|round_trip_us| Delays { round_trip_us, sync_us: 0, least_sync_us: 0 }),
             ready: true,
+            backlogged,
             replicas: node.replicas,
             replicas_recovering: node.recovering + node.learners,
             leaders: node.led.len() as u64,

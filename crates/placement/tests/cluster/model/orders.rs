@@ -37,6 +37,7 @@ impl Cluster {
             }
             Order::Fill { generation, node, .. } if generation == range.generation => self.start_fill(&range, node),
             Order::Lead { to, .. } if range.is_stand_in(to) => {}
+            Order::Lead { to, .. } if self.is_backlogged(to) => self.costs.refused_hand_overs += 1,
             Order::Lead { to, .. } if range.member(to).is_some() && self.nodes[&to].up && to != leader => {
                 self.costs.hand_overs += 1;
                 self.set_leader(range.id, Some(to));
@@ -123,7 +124,8 @@ impl Cluster {
                 _ => None,
             };
             let Some(leader) = leader.filter(|leader| self.nodes[leader].up) else { continue };
-            let sent_per_s = self.layout.send_bytes_per_s / sending[&Some(leader)];
+            let send_bytes_per_s = self.layout.send_bytes_per_s as f64 / self.slowness(leader).unwrap_or(1.0);
+            let sent_per_s = send_bytes_per_s as u64 / sending[&Some(leader)];
             let sent = (sent_per_s.min(self.layout.copy_bytes_per_s / self.nodes[&to].copies_in) / 10).min(left);
             self.costs.moved_bytes += sent;
             let gone = if self.nodes[&to].up { replaces } else { Some(to) };
@@ -161,7 +163,7 @@ impl Cluster {
         assert_ne!(id, RangeId::SYSTEM);
         let keys = self.ranges[&id].keys.clone();
         // A real range may split during a fill, and each half then goes on with it.
-        if keys.end - keys.start < 2 || self.copies.contains_key(&id) {
+        if keys.end - keys.start < 2 || self.copies.contains_key(&id) || self.layout.refuses_splits {
             return;
         }
         let lost = 1.0 / parts.unwrap_or(2) as f64;
