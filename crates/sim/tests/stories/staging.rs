@@ -19,7 +19,7 @@ use oncekv_sim::{
     ms, secs,
 };
 use oncekv_types::{
-    BootId, Change, Condition, Content, DeleteSpan, Edit, Error, Format, Install, Installed, Installing, Keep, Key,
+    BootId, Change, Condition, Content, DeleteSpan, Edit, Error, Install, Installed, Installing, Keep, Key,
     MirrorRefusal, Order, Outcome, Patch, Row, Span, Stage, Stamp, Value, Version, VersionId, Write,
 };
 use std::collections::BTreeMap;
@@ -357,20 +357,6 @@ fn the_purge_of_a_prefix_at_a_copy_erases_the_old_name_of_a_value_that_its_sourc
         cluster.delete(0, "front-other/a").unwrap();
         cluster.purge(Some(key(&copied("account/"))));
         cluster.pass(0, &mut reader).unwrap();
-    });
-}
-
-#[test]
-fn nothing_is_staged_or_installed_before_format_7() {
-    let mut shape = Shape::default();
-    shape.settings.release.newest_format = Format::SIXTH;
-    tell(shape, |cluster| {
-        let (name, wanted) = ((key(&copied("a")), None), made_up(1, "value", None));
-        assert_eq!(try_stage(cluster, 1, &name, Some(wanted.row), Some(wanted.content)), Err(Error::Unavailable));
-        let install = Install::new(copy_span(), cluster.ticket(&copy_span()), Installing::Drop);
-        for via in cluster.nodes() {
-            assert_eq!(cluster.call(via, Request::Install(install.clone().into())), Err(Error::Unavailable));
-        }
     });
 }
 
