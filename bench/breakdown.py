@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 from timeline import Histogram, percentile_ms
 
@@ -16,6 +17,7 @@ REQUESTS = 'oncekv_http_request_seconds_{}{{operation="{}"}}'
 # Lesser figures are left out.
 LEAST = 0.005
 SLOWEST = 6
+LATE_MS = 1000
 EACH = ("puts", "put p50, ms", "put p99, ms", "slowest put, ms", "mean put, ms", "cores stolen", "packets resent")
 
 
@@ -30,6 +32,13 @@ def print_spread(name: str, figures: Iterable[float]) -> None:
         print(f"{name:<60}", *(f"{cell:>10.2f}" for cell in cells), f"{sum(ranked) / len(ranked):>10.2f}")
 
 
+def last_late(run: list[dict[str, Any]]) -> float:
+    """When a client last loaded, or had a second with slow puts or none. Its very last second is only a part of one."""
+    seconds = [line for line in run if "second" in line][:-1]
+    slow = [line for line in seconds if line["latency"].get("put", {}).get("p99_ms", math.inf) > LATE_MS]
+    return max(float(line["at"]) for line in (run[0], *slow, *(line for line in run if line.get("phase") == "load")))
+
+
 def print_phases(logs: list[Path]) -> None:
     runs = [lines_of(log) for log in logs]
     began = min(run[0]["at"] for run in runs)
@@ -40,6 +49,7 @@ def print_phases(logs: list[Path]) -> None:
         print_spread(f"Seconds until the end of {phase}", (line["at"] - began for line in ends))
         counts = (f"{sum(it[name] for it in ends)} {name}" for name in ("errors", "wrong", "repeated"))
         print(f"  {len(ends)} clients:", *counts)
+    print_spread("Seconds until a client was no longer late", (last_late(run) - began for run in runs))
 
 
 def machine_figures(path: Path, seconds: range) -> Figures:
@@ -74,6 +84,7 @@ def machine_figures(path: Path, seconds: range) -> Figures:
             "log's batches": rates["oncekv_log_batches_total"],
             "mean batch, ms": sum(line["oncekv_sync_microseconds"] for line in lines) / len(lines) / 1e3,
             "saved, MB": rates["oncekv_saved_bytes_total"] / 1e6,
+            "copied, MB": rates["oncekv_catch_up_bytes_total"] / 1e6,
             "written, MB": rates["oncekv_written_bytes_total"] / 1e6,
             "ranges led": last["oncekv_leaders"],
             "memory, MiB": last["process_resident_memory_bytes"] / 2**20,
