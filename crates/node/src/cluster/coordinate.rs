@@ -16,7 +16,7 @@ use crate::{
 use bytes::Bytes;
 use futures_util::future::join_all;
 use oncekv_placement::{Coordinator, RepairMarks, keepers::Quarters, status_from_reports};
-use oncekv_replication::Surroundings;
+use oncekv_replication::{Group, Surroundings};
 use oncekv_service::{ClusterStatus, Health, Report, Request, Response};
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
@@ -127,9 +127,8 @@ impl Coordination {
             let counted = forgotten::gone(env).into_iter().filter(|info| !env.peers.is_visitor(info.id()));
             counted.for_each(|info| self.cx.spawn(self.clone().register_if_missing(info)));
         }
-        let leading = replicas.get(RangeId::SYSTEM).map(|replica| replica.group()).filter(|group| {
-            group.is_leader() && group.applied().term == group.term() && group.has_working_quorum(&env.peers)
-        });
+        let leading = replicas.get(RangeId::SYSTEM).map(|replica| replica.group());
+        let leading = leading.filter(|it| it.is_leader() && has_all_records(it) && it.has_working_quorum(&env.peers));
         self.running.with(|running| {
             running.take_if(|running| leading.is_none_or(|group| group.term() != running.term));
             let Some(group) = leading else { return Ok(()) };
@@ -376,6 +375,13 @@ impl Coordination {
         let (now, hearsay) = (self.cx.now(), |node| self.cx.env(|env| env.peers.info(node).cloned()));
         self.with_running(|running| running.coordinator.status(now, &unanswered, &hearsay))
     }
+}
+
+/// Whether a leader has applied all that earlier ones may have committed. Its own first entry changes nothing, and may wait
+/// for many seconds behind other ranges' entries, on members that only placement can relieve.
+fn has_all_records(group: &Group) -> bool {
+    let mut unapplied = group.entries_after(group.applied().index);
+    unapplied.all(|(position, command)| position.term == group.term() || command.is_empty())
 }
 
 /// A node whose record can't be read at once is left out, and so is registered again when it next reports.

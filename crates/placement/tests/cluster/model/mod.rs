@@ -225,6 +225,7 @@ impl Cluster {
             available_bytes: node.capacity_bytes.saturating_sub(node.bytes),
             full: node.bytes > node.capacity_bytes / 20 * 19,
             written_bytes_total: node.written_bytes,
+            saved_bytes_total: node.written_bytes,
             ..DiskMetrics::default()
         };
         node.reporter.report(NodeMetrics {

@@ -1,9 +1,10 @@
-//! Placement on disks that take most of a second for each write.
+//! Placement on nodes whose disks are far behind.
 
 use crate::{members_of, tell};
 use oncekv_sim::{Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::Key;
+use oncekv_types::{Key, RangeId};
+use oncekv_wire::{Body, GroupMessage, Message};
 
 /// A vote takes a write at each end, and each may wait for the one before it.
 #[test]
@@ -25,4 +26,18 @@ fn placement_gets_a_new_leader_though_a_vote_takes_seconds() {
             cluster.set_load(None);
         });
     }
+}
+
+#[test]
+fn a_new_leader_runs_placement_while_its_first_entry_waits_behind_other_ranges() {
+    tell(Shape::default(), |cluster| {
+        cluster.sleep(secs(5));
+        let [leader, other, _] = members_of(cluster, &Key::default());
+        cluster.script.censor = Some(Box::new(|_, _, message| {
+            matches!(message, Message::Group(GroupMessage { range: RangeId::SYSTEM, body: Body::Append { .. }, .. }))
+        }));
+        cluster.kill(leader);
+        cluster.sleep(secs(3));
+        assert!(cluster.status(other).is_some(), "nobody runs placement");
+    });
 }
