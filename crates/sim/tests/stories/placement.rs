@@ -1,7 +1,9 @@
 //! Nodes that join, leave and die, and placement itself going down.
 
 mod broken_links;
+mod late_moves;
 mod lost_zones;
+mod slow_disks;
 
 use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_service::{NodeStatus, Order, Request};
