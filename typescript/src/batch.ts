@@ -36,6 +36,8 @@ function encode(operation: Operation): Value[] {
   // A field that the node doesn't know gets a refusal, so a misspelt condition is not dropped.
   const { ifVersion, ifAbsent, fromVersion, value, contentType, attributes, ...names } = operation as Condition &
     Metadata & { fromVersion?: string; value?: Value };
+  // A node would take it for no condition.
+  if (ifVersion === null || fromVersion === null) throw new TypeError("a version must be a string");
   const line = { ...names, if_match: ifVersion, if_none_match: ifAbsent ? "*" : undefined, from_match: fromVersion };
   if (!("put" in operation)) return [`${JSON.stringify(line)}\n`];
   return withBytes(

@@ -6,6 +6,16 @@ import { type Bytes, join, toText } from "./bytes.js";
 const SILENCE_MS = 15_000;
 const NEWLINE = 10;
 
+/** Node.js may lose track of a signal that `fetch` was given, so no wait relies on that. */
+export function unlessAborted<T>(work: Promise<T>, signal?: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal!.reason as Error);
+    if (signal?.aborted) abort();
+    signal?.addEventListener("abort", abort);
+    void work.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
+  });
+}
+
 export class Body {
   private readonly reader?: ReadableStreamDefaultReader<Uint8Array>;
   private unread: Uint8Array = new Uint8Array();
@@ -13,6 +23,8 @@ export class Body {
   constructor(
     response: Response,
     private readonly attempt: AbortController,
+    /** The attempt's, and its caller's. */
+    private readonly signal: AbortSignal,
     private readonly waitMs: number,
   ) {
     this.reader = response.body?.getReader();
@@ -59,10 +71,10 @@ export class Body {
   /** False at the end. */
   private async fill(): Promise<boolean> {
     while (this.unread.length === 0) {
+      if (!this.reader) return false;
       const timer = setTimeout(() => this.attempt.abort(new Error("the node fell silent")), SILENCE_MS + this.waitMs);
-      const part = await this.reader?.read().finally(() => clearTimeout(timer));
-      clearTimeout(timer);
-      if (!part?.value) return false;
+      const part = await unlessAborted(this.reader.read(), this.signal).finally(() => clearTimeout(timer));
+      if (!part.value) return false;
       this.unread = part.value;
     }
     return true;

@@ -13,7 +13,7 @@ import {
   type ScanOptions,
   encodePairs,
 } from "./scan.js";
-import { type Call, type Settings, Transport, versionIn } from "./transport.js";
+import { type Call, type Settings, Transport, isLongHead, versionIn } from "./transport.js";
 
 export interface Head {
   version: string;
@@ -126,7 +126,7 @@ export class Client {
         const value = await body.all();
         return {
           version: requiredVersion(headers),
-          size: method === "GET" ? value.length : Number(headers.get("content-length")),
+          size: method === "GET" ? value.length : Number(headers.get("oncekv-size") ?? headers.get("content-length")),
           modified: new Date(headers.get("last-modified") ?? 0),
           contentType: headers.get("content-type") ?? "application/octet-stream",
           attributes: Object.fromEntries(new URLSearchParams(headers.get("oncekv-attributes") ?? "")),
@@ -135,8 +135,22 @@ export class Client {
       });
     } catch (error) {
       if (error instanceof Refused && error.code === "not_found") return undefined;
+      const found = isLongHead(error) && (await this.readByScan(key, method === "GET", { version, signal }));
+      if (found) return found;
       throw error;
     }
+  }
+
+  /** Escaped, a value's attributes may take 24 KiB of a head. A scan has them in its body. */
+  private async readByScan(key: string, values: boolean, { version, signal }: ReadOptions) {
+    const query = { prefix: key, end: `${key}\0`, attributes: true, versions: version !== undefined, values, signal };
+    for await (const entry of new Scan<Entry>(this.transport, query)) {
+      if (version !== undefined && entry.version !== version) continue;
+      const { "content-type": contentType = "application/octet-stream", ...attributes } = entry.attributes ?? {};
+      const { size, modified, value = new Uint8Array() } = entry;
+      return { version: entry.version, size, modified, contentType, attributes, value };
+    }
+    return undefined;
   }
 
   private store(call: Call, options: WriteOptions): Promise<string> {
@@ -169,6 +183,6 @@ function pathOf(key: string): string {
 
 function requiredVersion(headers: Headers): string {
   const version = versionIn(headers);
-  if (version === undefined) throw new Error("the answer has no ETag, so it is not a node's");
+  if (version === undefined) throw new Error("the answer has no ETag");
   return version;
 }

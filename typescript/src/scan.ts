@@ -44,10 +44,14 @@ export type Query = ScanOptions & {
   delimiter?: string;
   cursor?: string;
   since?: string;
+  versions?: boolean;
   waitMs?: number;
 };
 
 type Line = { done: true; cursor?: string; point?: string } | Folder | Deleted | (Entry & { modified: string });
+
+/** A longer wait is made in rounds, since Node.js and proxies end an answer that is silent for a minute or more. */
+const ROUND_MS = 50_000;
 
 /** Keys in order, as of one point in the commit order. Each loop over it sends the request anew. */
 export class Scan<T> implements AsyncIterable<T> {
@@ -63,11 +67,16 @@ export class Scan<T> implements AsyncIterable<T> {
 
   async *[Symbol.asyncIterator](): AsyncGenerator<T> {
     [this.cursor, this.point] = [undefined, undefined];
-    const body = await this.open();
-    try {
-      for (let line; (line = await this.next(body));) yield line as T;
-    } finally {
-      body.drop();
+    checkBounds(this.query);
+    let { since, waitMs = 0 } = this.query;
+    for (let isEmpty = true; isEmpty; since = this.point) {
+      const body = await this.open({ ...this.query, since, waitMs: Math.min(waitMs, ROUND_MS) });
+      try {
+        for (let line; (line = await this.next(body)); isEmpty = false) yield line as T;
+      } finally {
+        body.drop();
+      }
+      if (!((waitMs -= ROUND_MS) > 0 && this.point)) return;
     }
   }
 
@@ -77,8 +86,7 @@ export class Scan<T> implements AsyncIterable<T> {
     return all;
   }
 
-  private async open(): Promise<Body> {
-    const { signal, waitMs, ...rest } = this.query;
+  private async open({ signal, waitMs, ...rest }: Query): Promise<Body> {
     const pairs = Object.entries({ ...rest, wait: waitMs ? `${Math.ceil(waitMs)}ms` : undefined });
     const path = `/v1/scan?${encodePairs(pairs.filter(([, it]) => it !== undefined && it !== false))}`;
     try {
@@ -107,6 +115,12 @@ export class Scan<T> implements AsyncIterable<T> {
       throw new ScanBroken("the scan broke off", { cause });
     }
   }
+}
+
+/** A node would take each of these for no bound. */
+function checkBounds({ prefix, cursor, end }: Query): void {
+  if (typeof prefix !== "string" && !cursor) throw new TypeError("a scan needs a prefix, and `resume` a cursor");
+  if (end !== undefined && !end) throw new TypeError("the end of a scan may not be empty");
 }
 
 /** Not `URLSearchParams`, which would change a lone surrogate where this throws. */

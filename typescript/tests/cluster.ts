@@ -44,7 +44,7 @@ export type Meddler = (
   body: Buffer,
 ) => Promise<IncomingMessage | void>;
 
-/** Each request goes to the next of `meddlers`, and later ones pass. Gives its URL. */
+/** Each request but those for the time goes to the next of `meddlers`, and later ones pass. Gives its URL. */
 export async function startProxy(test: TestContext, target: string, meddlers: Meddler[]): Promise<string> {
   const serve = async (asked: IncomingMessage, reply: ServerResponse) => {
     const body = await buffer(asked);
@@ -52,7 +52,7 @@ export async function startProxy(test: TestContext, target: string, meddlers: Me
       const passed = request(target, { path: asked.url, method: asked.method, headers: asked.headers }).end(body);
       return ((await once(passed, "response")) as [IncomingMessage])[0];
     };
-    const answer = await (meddlers.shift() ?? pass)(pass, reply, body);
+    const answer = await ((!asked.url!.startsWith("/v1/routes") && meddlers.shift()) || pass)(pass, reply, body);
     answer?.pipe(reply.writeHead(answer.statusCode!, answer.headers));
   };
   const server = createServer((asked, reply) => void serve(asked, reply)).listen(0, "127.0.0.1");

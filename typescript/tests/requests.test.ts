@@ -114,3 +114,12 @@ test("pages, folders and changes", async () => {
   const signal = AbortSignal.timeout(200);
   await assert.rejects(client.changes("quiet/", "now", { waitMs: 60_000, signal }).toArray(), { name: "TimeoutError" });
 });
+
+test("a value whose attributes don't fit a head of Node.js can be read", async () => {
+  const about = { contentType: "text/plain", attributes: { summary: "語".repeat(2000) } };
+  const { version } = await client.put("described", "text", about);
+  for (const found of [await client.head("described"), await client.get("described", { version })]) {
+    assert.deepEqual(found, { ...found, ...about, version, size: 4 });
+  }
+  assert.equal(toText((await client.get("described"))!.value), "text");
+});

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, OutcomeUnknown, ScanBroken, Unavailable, toText } from "../src/index.js";
 import { type Meddler, startCluster, startProxy } from "./cluster.js";
 
@@ -81,6 +82,32 @@ test("an answer that is cut short is read again if it is a value, and fails a sc
   const [reader, scanner] = await Promise.all([1, 2].map(() => startProxy(context, first, [cut])));
   assert.equal(toText((await new Client({ endpoint: reader! }).get("cut/a"))!.value), "whole value");
   await assert.rejects(new Client({ endpoint: scanner! }).scan("cut/").toArray(), ScanBroken);
+});
+
+test("a signal ends a read of an answer, though fetch has lost track of it", async (context) => {
+  const stop = new AbortController();
+  const silent = new ReadableStream({ pull: () => void setTimeout(() => stop.abort()) });
+  context.mock.method(globalThis, "fetch", () =>
+    Promise.resolve(new Response(silent, { headers: { "oncekv-cluster": "a" } })),
+  );
+  await assert.rejects(new Client({ endpoint: first }).get("k", { signal: stop.signal }), { name: "AbortError" });
+});
+
+test("an upload's last attempt is given the time that a slow link takes", async (context) => {
+  const endpoint = await startProxy(context, first, [(pass) => sleep(5000).then(pass)]);
+  await new Client({ endpoint, timeoutMs: 100 }).put("slow", new Uint8Array(600_000));
+});
+
+test("a long wait for changes is made in rounds", async (context) => {
+  const headers = { "oncekv-cluster": "a" };
+  const asked = context.mock.method(globalThis, "fetch", () =>
+    Promise.resolve(new Response('{"done":true,"point":"next"}\n', { headers })),
+  );
+  await new Client({ endpoint: first }).changes("a/", "first", { waitMs: 110_000 }).toArray();
+  assert.deepEqual(
+    asked.mock.calls.map(({ arguments: [url] }) => (url as string).split("since=")[1]),
+    ["first&wait=50000ms", "next&wait=50000ms", "next&wait=10000ms"],
+  );
 });
 
 test("saves go on while a node is paused or dead, and requests fail once no majority is left", async () => {

@@ -65,6 +65,9 @@ pub const CONTENT_TYPE: &str = "content-type";
 
 /// A cluster's id. An answer names the node's own. A request may name the one that it is meant for, and others refuse it.
 pub const CLUSTER: &str = "oncekv-cluster";
+/// In the answer to a get: the value's version and its whole size.
+pub const VERSION: &str = "oncekv-version";
+pub const SIZE: &str = "oncekv-size";
 
 /// On an answer: the [names](RouteHints::names) of nodes that have fallen silent or are down, with commas between.
 pub const MISSING: &str = "oncekv-missing";

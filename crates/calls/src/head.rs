@@ -1,6 +1,7 @@
 //! The heads of requests and answers. Numbers are little-endian, and a *text* is its length in two bytes and its bytes.
 //!
 //! A header is its name's place in [`NAMES`], counted from 1, and its value as a text. Any other name is 0 and a text.
+//! As in HTTP, the spaces and tabs around a value are no part of it. Both ends drop them.
 
 use crate::{MAX_HEAD_BYTES, Malformed};
 use bytes::{Buf, BufMut, Bytes};
@@ -113,7 +114,7 @@ fn put_headers(head: &mut Vec<u8>, headers: &HeaderMap) -> Option<()> {
         if place.is_none() {
             put_text(head, name.as_ref())?;
         }
-        put_text(head, value.as_bytes())?;
+        put_text(head, value.as_bytes().trim_ascii())?;
     }
     (headers.len() <= MAX_HEADERS).then_some(())
 }
@@ -130,7 +131,11 @@ fn headers(mut head: Bytes) -> Result<HeaderMap, Malformed> {
             Some(index) => NAMES.get(index).cloned(),
             None => HeaderName::from_bytes(&text(&mut head)?).ok(),
         };
-        let value = HeaderValue::from_maybe_shared(text(&mut head)?).ok();
+        let padded = text(&mut head)?;
+        let value = match padded.trim_ascii() {
+            value if value.len() < padded.len() => HeaderValue::from_bytes(value).ok(),
+            _ => HeaderValue::from_maybe_shared(padded).ok(),
+        };
         let (name, value) = name.zip(value).ok_or(Malformed("a header is malformed"))?;
         if headers.len() == MAX_HEADERS {
             return Err(Malformed("a head has too many headers"));
@@ -138,4 +143,18 @@ fn headers(mut head: Bytes) -> Result<HeaderMap, Malformed> {
         headers.append(name, value);
     }
     Ok(headers)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn either_end_drops_the_padding_of_a_value() {
+        let request = |value| Request::builder().header("idempotency-key", value).body(()).unwrap();
+        let head = RequestHead::encode(&request("order 17"), 0).unwrap();
+        assert_eq!(RequestHead::encode(&request("\torder 17 "), 0).unwrap(), head);
+        let padded = [&head[..head.len() - 2], b" \t"].concat();
+        assert_eq!(RequestHead::decode(padded.into()).unwrap().parts.headers["idempotency-key"], "order");
+    }
 }

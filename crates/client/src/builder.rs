@@ -115,7 +115,7 @@ impl Builder {
         let pool = Pool::new(Plain::new(tcp, Arc::new(self.tls(secure)?).into()), self.may_share);
         let authorization = self.token.as_deref().map(bearer).transpose()?;
         let routes = Mutex::new(Routes::new(endpoints, secure, self.zone));
-        let (cluster, follows_routes, is_behind_proxy, active_format, clock, hot, slow_uploads) = Default::default();
+        let (cluster, follows_routes, is_behind_proxy, is_unauthorized, clock, hot, slow_uploads) = Default::default();
         Ok(Client(Arc::new(Transport {
             named: Default::default(),
             pool,
@@ -127,7 +127,7 @@ impl Builder {
             cluster,
             follows_routes,
             is_behind_proxy,
-            active_format,
+            is_unauthorized,
             clock,
             hot,
             slow_uploads,

@@ -1,21 +1,44 @@
 //! Dates each attempt that has an idempotency key, so that a node refuses one which was held until its receipt had gone.
 //!
 //! The date is by the cluster's clock, which comes with routes and with that refusal. So ours may be wrong.
+//!
+//! Invariant: no attempt has a later date than one that is in doubt. Both of our clocks may have stood still since that one, as a
+//! suspended virtual machine's do, and a node can tell that only by the date.
 
 use crate::{
+    Error,
     identity::ASK,
     payload::Payload,
-    routes::Url,
-    setback::{Doubt, Setback},
     transport::{Call, Transport},
+    watch::LOOK_EVERY,
 };
-use http::{HeaderMap, HeaderValue};
-use oncekv_api::{IDEMPOTENCY_KEY, NOW};
-use oncekv_types::Brief;
+use http::{HeaderMap, HeaderValue, Method};
+use oncekv_api::NOW;
+use oncekv_types::{Brief, timeouts::CLIENT_REPEATS_FOR};
 use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, SystemTime},
 };
+use tokio::time::{Instant, sleep};
+
+/// When an attempt began that may have taken effect. It goes by two clocks: the steady one stands still while the
+/// machine sleeps, and the other can be set back.
+#[derive(Clone, Copy)]
+pub(crate) struct Doubt {
+    began: (Instant, SystemTime),
+    /// That of the latest such attempt.
+    date: SystemTime,
+}
+
+impl Doubt {
+    fn age(&self) -> Duration {
+        self.began.0.elapsed().max(self.began.1.elapsed().unwrap_or_default())
+    }
+
+    pub fn date(&self) -> HeaderValue {
+        httpdate::fmt_http_date(self.date.max(SystemTime::UNIX_EPOCH)).try_into().expect("a date is plain text")
+    }
+}
 
 /// What the cluster's clock showed, and what ours did then.
 #[derive(Default)]
@@ -43,25 +66,33 @@ impl Clock {
         Brief { unix_ms: unix_ms.max(1), is_again: false }
     }
 
-    /// After an attempt that may have been applied, all have its date, since its receipt is the one that they must meet.
-    pub fn date_for(&self, call: &Call, doubt: Option<Doubt>) -> Option<HeaderValue> {
-        call.headers.contains_key(IDEMPOTENCY_KEY).then(|| {
-            let date = self.now() - doubt.map_or(Duration::ZERO, |doubt| doubt.age());
-            httpdate::fmt_http_date(date.max(SystemTime::UNIX_EPOCH)).try_into().expect("a date is plain text")
-        })
+    /// What holds once the next attempt has been sent. An earlier one's receipt is the one that it must meet.
+    pub fn next_doubt(&self, earlier: Option<Doubt>) -> Doubt {
+        match earlier {
+            // Our clock may have been ahead.
+            Some(doubt) => Doubt { date: doubt.date.min(self.now() - doubt.age()), ..doubt },
+            None => Doubt { began: (Instant::now(), SystemTime::now()), date: self.now() },
+        }
+    }
+
+    /// Ends once the store may soon forget the attempt, so that another could take effect a second time.
+    pub async fn until_too_old(&self, doubt: Option<Doubt>) {
+        let Some(doubt) = doubt else { return std::future::pending().await };
+        while doubt.age().max(self.now().duration_since(doubt.date).unwrap_or_default()) < CLIENT_REPEATS_FOR {
+            sleep(LOOK_EVERY).await;
+        }
     }
 }
 
 impl Transport {
     /// A stream may not give its bytes a second time, so its first attempt must not be refused for our clock.
-    pub async fn set_clock_for(self: &Arc<Self>, url: &Url, call: &Call) -> Result<(), Setback> {
+    pub async fn set_clock_for(self: &Arc<Self>, call: &Call) -> Result<(), Error> {
         if matches!(call.body, Payload::Streamed { .. }) && self.clock.reading().is_none() {
-            match self.ask(url, ASK).await {
-                Err(Setback::InDoubt(why) | Setback::Gateway(why)) => return Err(Setback::Unreachable(why)),
-                Err(Setback::Final(_)) | Ok(_) => {}
-                Err(setback) => return Err(setback),
+            let ask = Call::new(Method::GET, ASK.into());
+            if let Err(error @ Error::Unavailable(_)) = Box::pin(self.fetch(&ask)).await {
+                return Err(error);
             }
-            // A node that tells no time looks at no date.
+            // A token may be refused the time, and still write.
             self.clock.reading().get_or_insert((SystemTime::now(), SystemTime::now()));
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Deletes a prefix. The cluster finds the keys, so none of them travels.
 
-use crate::{Client, Error, setback::Doubt, transport::Call, write::new_idempotency_key};
+use crate::{Client, Error, clock::Doubt, transport::Call, write::new_idempotency_key};
 use http::{HeaderValue, Method};
 use oncekv_api::{IDEMPOTENCY_KEY, PrefixDeleted, encode};
 

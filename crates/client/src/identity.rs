@@ -2,7 +2,7 @@
 //!
 //! An address may lead elsewhere, as through a tunnel, or once it has been reused. So each request names the cluster,
 //! and a node of another refuses it. Any other server would ignore that name, so an address is first asked something
-//! harmless, and must answer with the cluster's id.
+//! harmless, and must answer with the cluster's id. No success counts without that id, since a proxy may show a page of its own.
 //!
 //! A copy of a node's folder has that id too, and may still advertise the original's address. So no route is followed
 //! until a node that gave one has been found at the address that it advertises.
@@ -107,21 +107,26 @@ impl Transport {
         let membership = *self.routes().membership(url);
         match membership {
             Membership::Checks => return Ok(true),
-            _ if self.cluster.get().is_none() => return Ok(false),
+            Membership::Unknown if self.cluster.get().is_none() => return Ok(false),
             _ => {}
         }
-        let answer = self.ask(url, ASK).await;
-        if *self.routes().membership(url) == Membership::Checks {
-            return Ok(true);
-        }
-        let is_endpoint = self.routes().is_endpoint(url);
-        answer.map_err(|setback| match setback {
+        let (request, _) = self.request(&Call::new(Method::GET, ASK.into()))?;
+        let answer = async { read_whole(self.exchange(url, request, &Default::default()).await?).await };
+        let setback = match answer.await {
+            // A refusal will do, since the call itself may be allowed.
+            Ok(answer) if answer.headers().contains_key(CLUSTER) => return Ok(true),
+            Ok(answer) if answer.status().is_success() => {
+                *self.routes().membership(url) = Membership::Foreign;
+                Setback::Unreachable(FOREIGN.into())
+            }
+            Ok(answer) => Setback::of(answer),
+            Err(setback) => setback,
+        };
+        Err(match setback {
             Setback::InDoubt(why) | Setback::Gateway(why) => Setback::Unreachable(why),
-            // Another cluster would refuse our token too.
-            Setback::Final(error) if !is_endpoint => Setback::Unreachable(error.to_string()),
+            // What stands at an endpoint would refuse the call itself too.
+            Setback::Final(error) if !self.routes().is_endpoint(url) => Setback::Unreachable(error.to_string()),
             setback => setback,
-        })?;
-        *self.routes().membership(url) = Membership::Foreign;
-        Err(Setback::Unreachable(FOREIGN.into()))
+        })
     }
 }

@@ -61,7 +61,6 @@ mod error;
 #[cfg(unix)]
 #[doc(hidden)]
 pub mod file;
-mod formats;
 mod health;
 mod identity;
 mod lanes;
@@ -132,10 +131,14 @@ impl Client {
         self.0.fetch(&Call::new(Method::GET, "/readyz".into())).await.is_ok()
     }
 
-    /// Learns the routes of all keys under `prefix` now, so that even first requests go straight to their leaders.
+    /// Learns the routes of all keys under `prefix` now, so that even first requests go straight to their leaders. A node of release
+    /// 0.7.0 tells none to a token that may not read.
     pub async fn load_routes(&self, prefix: &str) -> Result<(), Error> {
         let path = format!("/v1/routes?prefix={}", oncekv_api::encode(prefix));
-        let hints = self.call_json(Method::GET, &path, None::<&()>).await?;
+        let hints = match self.call_json(Method::GET, &path, None::<&()>).await {
+            Err(Error::Refused { code, .. }) if code == "forbidden" => return Ok(()),
+            hints => hints?,
+        };
         self.0.learn(hints).await.then_some(()).ok_or(Error::Unavailable("the routes are another cluster's".into()))
     }
 

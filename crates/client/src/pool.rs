@@ -67,6 +67,8 @@ struct Node {
     /// Its name as `Host`, if its last plain answer offered to share.
     offered_by: Option<HeaderValue>,
     lanes: Lanes,
+    /// The last try at sharing has failed, as it does through a proxy.
+    is_declined: bool,
 }
 
 enum Way {
@@ -155,10 +157,11 @@ impl Pool {
             Some(Lane::Opening(_)) if let idle @ Some(_) = self.plain.reuse_if_quiet(url) => {
                 return Ok(Choice::Plain(None, idle));
             }
-            Some(Lane::Opening(opening)) => match opening.await {
-                Ok(connection) => connection,
-                Err(Unopened::NoConnection(cause)) => return Err(Failure::NotSent(cause)),
-                Err(Unopened::Declined(_)) => return PLAIN,
+            // Its task may be on a runtime that rests.
+            Some(Lane::Opening(opening)) => match Box::pin(timeout(UPGRADE_TIME + 2 * HELLO_TIME, opening)).await {
+                Ok(Ok(connection)) => connection,
+                Ok(Err(Unopened::NoConnection(cause))) => return Err(Failure::NotSent(cause)),
+                Ok(Err(Unopened::Declined(_))) | Err(_) => return PLAIN,
             },
             None => return PLAIN,
         };
@@ -181,7 +184,16 @@ impl Pool {
     fn lane_to(&self, url: &Url, body_bytes: usize) -> Option<Lane> {
         let mut nodes = self.nodes();
         let node = nodes.get_mut(url)?;
-        node.lanes.choose(body_bytes, || lanes::open(share(self.plain.clone(), url.clone())))
+        let lane = node.lanes.choose(body_bytes, || lanes::open(share(self.plain.clone(), url.clone())));
+        if !matches!(lane, Some(Lane::Opening(_))) {
+            node.is_declined = lane.is_none();
+        }
+        lane
+    }
+
+    /// Nothing else shows a proxy that adds no header.
+    pub fn has_been_declined(&self) -> bool {
+        self.nodes().values().any(|node| node.is_declined)
     }
 
     fn note_offer(&self, url: &Url, response: Option<&Response<plain::Answer>>) {
@@ -197,7 +209,8 @@ impl Pool {
 
 impl Default for Node {
     fn default() -> Self {
-        Self { first_requests: Semaphore::new(FIRST_REQUESTS).into(), offered_by: None, lanes: Lanes::default() }
+        let (offered_by, lanes, is_declined) = Default::default();
+        Self { first_requests: Semaphore::new(FIRST_REQUESTS).into(), offered_by, lanes, is_declined }
     }
 }
 

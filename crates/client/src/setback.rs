@@ -1,6 +1,6 @@
 //! What a failed attempt proves, and when a write may be sent again.
 //!
-//! Invariant: once an attempt may have taken effect, only an answer from its receipt says anything else of the write.
+//! Invariant: only a node's answer says anything of a write, and once an attempt may have taken effect, only one from its receipt.
 
 use crate::{
     Error,
@@ -9,25 +9,10 @@ use crate::{
 use bytes::Bytes;
 use http::{Response, StatusCode};
 use oncekv_api::{CLUSTER, ErrorBody, IDEMPOTENCY_KEY, NOW};
-use std::time::{Duration, SystemTime};
-use tokio::time::Instant;
 
 /// The refusals that a range decides in its log, and keeps under the idempotency key.
 /// `idempotency_mismatch` is none: it shows that some attempt with this key was applied.
 const VERDICTS: [&str; 4] = ["not_found", "bad_edits", "bad_digest", "too_large"];
-/// These count as a node's even if the answer names no cluster, as while a node starts.
-const OTHER_CODES: [&str; 10] = [
-    "bad_body",
-    "bad_header",
-    "condition_failed",
-    "forbidden",
-    "no_space",
-    "outcome_unknown",
-    "overloaded",
-    "unauthorized",
-    "unavailable",
-    "unreadable",
-];
 
 /// How an attempt failed.
 #[derive(Debug)]
@@ -45,10 +30,10 @@ pub(crate) enum Setback {
 }
 
 impl Setback {
-    /// A proxy may answer with any status, and with JSON too, after it has passed a write on. So the code counts.
+    /// A proxy may answer with any status, and with one of our codes too. So only a node's code counts.
     pub fn of(response: Response<Bytes>) -> Self {
         let status = response.status();
-        let body = serde_json::from_slice(response.body());
+        let body = serde_json::from_slice(response.body()).ok().filter(|_| is_from_node(&response));
         let ErrorBody { error, message, key } =
             body.unwrap_or(ErrorBody { error: "".into(), message: status.to_string(), key: None });
         match (status, &error[..]) {
@@ -81,11 +66,13 @@ impl Setback {
     }
 }
 
+/// In an answer's extensions: it names no cluster, and yet is a node's. That is starting, or has no room for a connection.
+#[derive(Clone)]
+pub(crate) struct Nameless;
+
 /// Whether a node made this refusal, and not some gateway before it.
-pub(crate) fn is_from_node(response: &Response<Bytes>) -> bool {
-    serde_json::from_slice::<ErrorBody>(response.body()).is_ok_and(|body| {
-        response.headers().contains_key(CLUSTER) || VERDICTS.iter().chain(&OTHER_CODES).any(|code| *code == body.error)
-    })
+pub(crate) fn is_from_node<B>(response: &Response<B>) -> bool {
+    response.headers().contains_key(CLUSTER) || response.extensions().get::<Nameless>().is_some()
 }
 
 /// Whether a refusal holds for the earlier attempts at `call` too.
@@ -104,7 +91,8 @@ pub(crate) fn speaks_for_one_copy(status: StatusCode, call: &Call) -> bool {
     let is_of_copy = call.path.starts_with("/v1/copy") || call.headers.contains_key(oncekv_api::RESTORE_ID);
     match status.as_u16() {
         _ if call.reads() || is_of_copy => false,
-        408 | 429 | 503 | 507 => true,
+        // These depend on when a copy arrives.
+        401 | 408 | 429 | 503 | 507 => true,
         404 | 409 | 412 => call.key.is_some() && !call.headers.contains_key(IDEMPOTENCY_KEY),
         _ => false,
     }
@@ -117,26 +105,6 @@ pub(crate) fn behind_proxy(error: Error, call: &Call) -> Error {
         Error::OutcomeUnknown(_) | Error::Refused { status: 400 | 403 | 413, .. } => error,
         _ if is_verdict(&error, call) => error,
         _ => Error::OutcomeUnknown(format!("a proxy may have sent the write twice, and one copy got: {error}")),
-    }
-}
-
-/// When an attempt began that may have taken effect. It goes by two clocks: the steady one stands still while the
-/// machine is suspended, and the other can be set back.
-#[derive(Clone, Copy)]
-pub(crate) struct Doubt(Instant, SystemTime);
-
-impl Doubt {
-    pub fn from_now() -> Self {
-        Self(Instant::now(), SystemTime::now())
-    }
-
-    /// Whether the store may soon forget that attempt, so that another could take effect a second time.
-    pub fn is_too_old(&self) -> bool {
-        self.age() >= oncekv_types::timeouts::CLIENT_REPEATS_FOR
-    }
-
-    pub fn age(&self) -> Duration {
-        self.0.elapsed().max(self.1.elapsed().unwrap_or_default())
     }
 }
 

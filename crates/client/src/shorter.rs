@@ -94,6 +94,7 @@ impl Transport {
     /// As [`Transport::fetch`], for any write.
     pub async fn write(self: &Arc<Self>, mut call: Call) -> Result<Response<Bytes>, Error> {
         let (value, is_offered, began) = (call.plain_value(), self.codings.are_offered(), Instant::now());
+        self.set_clock_for(&call).await?;
         let takes_edits = is_offered && self.codings.takes_edits.load(Relaxed) && self.bases.keeps_any();
         let patience = self.deadline.unwrap_or(self.timeout).min(self.timeout) / 2;
         let mut turn = match call.key.as_deref() {

@@ -2,13 +2,14 @@
 
 use crate::{
     Error,
-    clock::Clock,
+    clock::{Clock, Doubt},
     error::{is_tls_failure, root_cause},
+    identity::Membership,
     payload::{Body, Payload, Progress, Stage},
     pool::{Alone, Answer, Failure, Pool, Sending},
     read::Hot,
     routes::{Choice, Lookup, Routes, Traffic, Url},
-    setback::{Doubt, Setback, behind_proxy, is_from_node, is_verdict, speaks_for_one_copy},
+    setback::{Nameless, Setback, behind_proxy, is_from_node, is_verdict, speaks_for_one_copy},
     watch::{LOOK_EVERY, once_slow},
     window::Pass,
 };
@@ -16,14 +17,14 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header};
 use http_body_util::BodyExt;
-use oncekv_api::{ATTEMPT, BULK, CLUSTER, PRIORITY, TIMEOUT};
+use oncekv_api::{ATTEMPT, BULK, CLUSTER, HEADER_PREFIX, IDEMPOTENCY_KEY, PRIORITY, TIMEOUT};
 use oncekv_types::{Brief, Key, MAX_VALUE_BYTES};
 use std::{
     ops::RangeInclusive,
     pin::pin,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock,
-        atomic::{AtomicBool, AtomicU16, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -69,8 +70,8 @@ pub(crate) struct Transport {
     pub follows_routes: AtomicBool,
     /// A node has said so.
     pub is_behind_proxy: AtomicBool,
-    /// The latest that has been seen.
-    pub active_format: AtomicU16,
+    /// A node has refused our token, which is for good.
+    pub is_unauthorized: AtomicBool,
     pub clock: Clock,
     pub hot: Hot,
     /// Each upload that is taking long holds a clone.
@@ -220,7 +221,9 @@ impl Transport {
         };
         let fail = if doubt.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
         let answer = answer.unwrap_or_else(|_| Err(fail(PAST_DEADLINE.into())));
-        answer.map_err(|error| if may_have_twin.load(Relaxed) { behind_proxy(error, call) } else { error })
+        let has_proxy = || self.is_behind_proxy.load(Relaxed) || self.pool.has_been_declined();
+        answer
+            .map_err(|error| if may_have_twin.load(Relaxed) && has_proxy() { behind_proxy(error, call) } else { error })
     }
 
     async fn keep_trying<T, F: Future<Output = Result<T, Setback>>>(
@@ -238,14 +241,15 @@ impl Transport {
             let (choice, pass) = self.take_turn(call, began).await;
             let earlier = *doubt;
             // In case this future is dropped.
-            *doubt = earlier.or_else(|| (!call.reads()).then(Doubt::from_now));
+            *doubt = (!call.reads()).then(|| self.clock.next_doubt(earlier));
             brief = match brief.filter(|_| earlier.is_some()) {
                 Some(first) => Some(Brief { is_again: true, ..first }),
                 // A proxy's second copy of edits is refused for the very reason that the first has applied.
                 None if std::mem::take(&mut keeps_brief) => brief,
                 None => call.is_brief().then(|| self.clock.first_attempt()),
             };
-            let attempt = |url| self.attempt(url, call, began, (earlier, brief), may_have_twin, &finish);
+            let dates = (doubt.filter(|_| call.headers.contains_key(IDEMPOTENCY_KEY)), brief);
+            let attempt = |url| self.attempt(url, call, began, dates, may_have_twin, &finish);
             let hedged = async {
                 match choice.second.as_ref().filter(|_| call.is_get()) {
                     Some(second) => Box::pin(self.hedged(&choice.url, second, attempt)).await,
@@ -255,7 +259,7 @@ impl Transport {
             let sent_at = Instant::now();
             let answer = tokio::select! {
                 biased;
-                () = until_too_old(earlier) => return Err(Error::OutcomeUnknown(TOO_OLD.into())),
+                () = self.clock.until_too_old(earlier) => return Err(Error::OutcomeUnknown(TOO_OLD.into())),
                 answer = hedged => answer,
             };
             let is_overloaded = matches!(answer, Err(Setback::InDoubt(_) | Setback::NotApplied(_)))
@@ -389,7 +393,7 @@ impl Transport {
         (choice, None)
     }
 
-    /// For a call that was made at `began`. It sets `may_have_twin` if a proxy may have sent another copy, which was not refused.
+    /// For a call that was made at `began`. It sets `may_have_twin` if a proxy's other copy of it need not have been refused.
     async fn attempt<T, F: Future<Output = Result<T, Setback>>>(
         self: &Arc<Self>,
         url: &Url,
@@ -400,19 +404,15 @@ impl Transport {
         finish: impl Fn(Response<Answer>, Url) -> F,
     ) -> Result<T, Setback> {
         let vet = async || {
-            let ask = async {
-                let checks = self.vet(url).await?;
-                self.set_clock_for(url, call).await.map(|()| checks)
-            };
             tokio::select! {
                 biased;
-                checks = timeout(ANSWER_TIME, ask) => checks.map_err(|_| Setback::Unreachable(LATE.into()))?,
+                checks = timeout(ANSWER_TIME, self.vet(url)) => checks.map_err(|_| Setback::Unreachable(LATE.into()))?,
                 () = once_slow(|| self.until_gone(url, call.key.as_deref(), || true)) => Err(Setback::Unreachable(SILENT.into())),
             }
         };
         let checks = self.is_vetted_for(url, call) || Box::pin(vet()).await?;
         let (mut request, progress) = self.request(call)?;
-        request.headers_mut().extend(self.clock.date_for(call, doubt).map(|date| (header::DATE, date)));
+        request.headers_mut().extend(doubt.map(|doubt| (header::DATE, doubt.date())));
         if let Some(brief) = brief {
             request.headers_mut().insert(
                 const { HeaderName::from_static(ATTEMPT) },
@@ -427,18 +427,26 @@ impl Transport {
         self.sent_bytes.fetch_add((call.path.len() + head_bytes) as u64, Relaxed);
         let [is_answering, is_from_gateway, is_for_one_copy] = [false; 3].map(AtomicBool::new);
         let sending @ Sending { is_connected, is_plain } = &Sending::default();
+        let was_unauthorized = self.is_unauthorized.load(Relaxed);
         let exchange = async {
             let response = self.exchange(url, request, sending).await?;
             is_answering.store(true, Relaxed);
-            // A node that doesn't check may just have taken the address over. Its setbacks would mislead nobody.
-            let is_setback = response.status().is_server_error() || response.status() == StatusCode::TOO_MANY_REQUESTS;
-            if checks && !is_setback && !response.headers().contains_key(CLUSTER) && Box::pin(vet()).await.is_err() {
-                return Err(Setback::InDoubt(format!("{} came from no node of this cluster", response.status())));
+            let (status, is_named) = (response.status(), response.headers().contains_key(CLUSTER));
+            let stranger = || Setback::InDoubt(format!("{status} came from no node of this cluster"));
+            if status.is_success() && !is_named {
+                // A gateway that drops this header may drop the idempotency key too, so it must be vetted before a repeat.
+                *self.routes().membership(url) = Membership::Foreign;
+                return Err(stranger());
             }
-            if !response.status().is_success() {
+            // A node that doesn't check may just have taken the address over. Its setbacks would mislead nobody.
+            let is_setback = status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS;
+            if checks && !is_setback && !is_named && Box::pin(vet()).await.is_err() {
+                return Err(stranger());
+            }
+            if !status.is_success() {
                 let response = Box::pin(read_whole(response)).await?;
                 is_from_gateway.store(!call.reads() && !is_from_node(&response), Relaxed);
-                is_for_one_copy.store(speaks_for_one_copy(response.status(), call), Relaxed);
+                is_for_one_copy.store(!was_unauthorized && speaks_for_one_copy(status, call), Relaxed);
                 return Err(Setback::of(response));
             }
             finish(response, url.clone()).await
@@ -454,7 +462,7 @@ impl Transport {
             let leaves_freely = || (follows_leader && may_leave(())) || !is_connected.load(Relaxed);
             tokio::select! {
                 biased;
-                true = self.until_stalled(&progress, is_plain).map(is_unanswered) => Setback::InDoubt(LATE.into()),
+                true = self.until_stalled(&progress, is_plain, call.wait).map(is_unanswered) => Setback::InDoubt(LATE.into()),
                 true = self.until_deposed(url, call, led_before).map(may_leave), if follows_leader => {
                     let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
                     Setback::InDoubt(why.into())
@@ -472,7 +480,7 @@ impl Transport {
         };
         let stage = progress.give_up();
         self.sent_bytes.fetch_add(progress.bytes(), Relaxed);
-        if stage == Stage::Finished && is_for_one_copy.load(Relaxed) && self.is_behind_proxy.load(Relaxed) {
+        if stage == Stage::Finished && is_for_one_copy.load(Relaxed) {
             may_have_twin.store(true, Relaxed);
         }
         match (answer, stage) {
@@ -497,7 +505,8 @@ impl Transport {
         let (transport, began) = (self.clone(), Instant::now());
         tokio::spawn(async move {
             let answer = timeout(LOOKUP_TIME, transport.ask(&url, &lookup.path)).await;
-            let is_refused = matches!(answer, Ok(Err(Setback::Busy(_))));
+            let is_refused =
+                matches!(answer, Ok(Err(Setback::Busy(_) | Setback::Final(Error::Refused { status: 403, .. }))));
             let hints = answer.map(|answer| serde_json::from_slice(answer.ok()?.body()).ok());
             let learnt = match hints {
                 Ok(Some(hints)) => Ok(transport.learn(hints).await),
@@ -505,7 +514,7 @@ impl Transport {
             };
             match learnt {
                 Ok(true) => {}
-                // It is only busy, and writes that went round it would still end up there.
+                // It is only busy, or refuses us the routes. Writes that went round it would still end up there.
                 Ok(false) if is_refused => {}
                 Err(_) if transport.routes().health(&url).has_answered_since(began) => {}
                 Ok(false) | Err(_) => transport.routes().shun(&url),
@@ -542,14 +551,14 @@ impl Transport {
         if response.status().is_success() { Ok(response) } else { Err(Setback::of(response)) }
     }
 
-    async fn exchange(
+    pub async fn exchange(
         self: &Arc<Self>,
         url: &Url,
         request: Request<Body>,
         sending: &Sending,
     ) -> Result<Response<Answer>, Setback> {
         let began = Instant::now();
-        let response = self.pool.send(url, request, sending).await.map_err(|failure| match failure {
+        let mut response = self.pool.send(url, request, sending).await.map_err(|failure| match failure {
             Failure::NotSent(error) if is_tls_failure(&*error) => Setback::Untrusted(root_cause(&*error)),
             Failure::NotSent(error) => Setback::Unreachable(root_cause(&*error)),
             Failure::Broken(error) => Setback::InDoubt(root_cause(&*error)),
@@ -558,6 +567,14 @@ impl Transport {
         let was_refused = response.status() == StatusCode::MISDIRECTED_REQUEST;
         let foreign = if was_refused { Setback::Unreachable } else { Setback::InDoubt };
         self.note_answer(url, response.headers()).map_err(foreign)?;
+        let is_ours = |name: &HeaderName| name.as_str().starts_with(HEADER_PREFIX);
+        if response.headers().contains_key(CLUSTER) {
+            if response.status() == StatusCode::UNAUTHORIZED {
+                self.is_unauthorized.store(true, Relaxed);
+            }
+        } else if matches!(response.body(), Answer::Shared(_)) || response.headers().keys().any(is_ours) {
+            response.extensions_mut().insert(Nameless);
+        }
         self.clock.note_answer(response.headers());
         self.codings.note_answer(response.headers());
         if response.headers().contains_key(oncekv_api::PROXIED) {
@@ -568,13 +585,6 @@ impl Transport {
         routes.heard_from(url).note_round_trip(took);
         routes.health(url).note_round_trip(took);
         Ok(response)
-    }
-}
-
-async fn until_too_old(doubt: Option<Doubt>) {
-    let Some(doubt) = doubt else { return std::future::pending().await };
-    while !doubt.is_too_old() {
-        sleep(LOOK_EVERY).await;
     }
 }
 

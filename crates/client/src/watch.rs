@@ -52,14 +52,16 @@ pub async fn once_slow<F: Future>(watch: impl FnOnce() -> F) -> F::Output {
 impl Transport {
     /// Ends once a request has been silent for so long that its answer is overdue. A node that hears nothing says so
     /// itself, and one that is gone fails its probes, so this is for a plain connection that has died unseen.
-    pub async fn until_stalled(&self, progress: &Progress, is_plain: &AtomicBool) {
+    ///
+    /// A proxy may hold back the head of an answer for as long as the node was asked to `wait`.
+    pub async fn until_stalled(&self, progress: &Progress, is_plain: &AtomicBool, wait: Duration) {
         while !is_plain.load(Relaxed) {
             sleep(SECOND).await;
         }
         sleep(SECOND - LEAST_QUIET).await;
         let _counted = (progress.bytes() > 0).then(|| self.slow_uploads.clone());
         let (mut taken, mut buffered, mut awaited) = (0, 0, SECOND);
-        while awaited < ANSWER_TIME {
+        while awaited < ANSWER_TIME.saturating_add(wait) {
             let before = std::mem::replace(&mut taken, progress.bytes());
             if taken > before {
                 (buffered, awaited) = (taken.min(BUFFERED_BYTES), SECOND);

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures_util::Stream;
 use http::{HeaderName, HeaderValue, Method, Response, header};
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY, MODIFIED, RESTORE, RESTORE_PARTS, Skipped};
-use oncekv_types::Format;
 use rand::{TryRng, rngs::SysRng};
 use std::{fmt::Write as _, io, pin::Pin, time::SystemTime};
 
@@ -27,7 +26,6 @@ pub struct Write<T> {
     call: Result<Call, Error>,
     answer: fn(Response<Bytes>) -> Option<T>,
     is_at_most_once: bool,
-    needs_format: Option<Format>,
 }
 
 impl Client {
@@ -94,7 +92,7 @@ impl Client {
 
 impl<T> Write<T> {
     pub(crate) fn new(client: Client, call: Result<Call, Error>, answer: fn(Response<Bytes>) -> Option<T>) -> Self {
-        Self { client, call, answer, is_at_most_once: false, needs_format: None }
+        Self { client, call, answer, is_at_most_once: false }
     }
 
     pub(crate) fn header(mut self, name: HeaderName, text: &str) -> Self {
@@ -104,10 +102,6 @@ impl<T> Write<T> {
             Ok(call)
         });
         self
-    }
-
-    fn needing(self, format: Format) -> Self {
-        Self { needs_format: self.needs_format.max(Some(format)), ..self }
     }
 
     fn has_idempotency_key(&self) -> bool {
@@ -132,7 +126,7 @@ impl<T> Write<T> {
 
     /// For a put or a delete: makes the version with this [id](Record::id), and keeps the value that it replaces. It takes an owner's key.
     pub fn restoring_id(self, id: &str) -> Self {
-        self.header(HeaderName::from_static(oncekv_api::RESTORE_ID), id).needing(Format::OLDEST)
+        self.header(HeaderName::from_static(oncekv_api::RESTORE_ID), id)
     }
 
     /// Sends no idempotency key at all. If the write's outcome is unknown, it then fails with
@@ -159,13 +153,12 @@ impl Write<String> {
 
     /// Named texts to keep with the value: 8 KiB in all. S3's ETag and checksums are dropped from among them.
     pub fn attributes(self, attributes: &Attributes) -> Self {
-        let write = self.header(HeaderName::from_static(ATTRIBUTES), &oncekv_api::encode_pairs(attributes));
-        if attributes.contains_key(oncekv_types::EXPIRES) { write.needing(Format::OLDEST) } else { write }
+        self.header(HeaderName::from_static(ATTRIBUTES), &oncekv_api::encode_pairs(attributes))
     }
 
     /// Has the key deleted after this long, unless it has been put again. An edit keeps the expiry.
     pub fn expires_in(self, time: Period) -> Self {
-        self.header(HeaderName::from_static(oncekv_api::EXPIRES), &time.to_string()).needing(Format::OLDEST)
+        self.header(HeaderName::from_static(oncekv_api::EXPIRES), &time.to_string())
     }
 
     /// Keeps this time, from 1970 to 9999, as when the value was last modified. One that lies ahead counts as the present.
@@ -210,12 +203,9 @@ impl<T: 'static> IntoFuture for Write<T> {
     fn into_future(self) -> Self::IntoFuture {
         let is_unnamed = !self.has_idempotency_key();
         let write = if self.is_at_most_once { self } else { self.exactly_once() };
-        let (repeatable, Self { client, call, answer, needs_format, .. }) = (write.has_idempotency_key(), write);
+        let (repeatable, Self { client, call, answer, .. }) = (write.has_idempotency_key(), write);
         Box::pin(async move {
             let call = Call { repeatable, is_keyed_unasked: is_unnamed && repeatable, ..call? };
-            if let Some(format) = needs_format {
-                Box::pin(client.need_format(format)).await?;
-            }
             let response = client.0.write(call).await?;
             answer(response).ok_or(Error::protocol("a put was answered without a version"))
         })

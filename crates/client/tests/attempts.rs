@@ -34,7 +34,12 @@ async fn socket() -> (TcpListener, String) {
     (listener, url)
 }
 
-/// A server that names no cluster. `answer` gets all requests but those for routes, and probes.
+fn named<B>(mut reply: Response<B>) -> Response<B> {
+    reply.headers_mut().insert("oncekv-cluster", "ours".try_into().unwrap());
+    reply
+}
+
+/// `answer` gets all requests but those for routes, and probes.
 fn serve<F>(
     listener: TcpListener,
     routes: serde_json::Value,
@@ -46,7 +51,7 @@ fn serve<F>(
         let (routes, answer) = (routes.clone(), answer.clone());
         async move {
             match request.uri().path() {
-                "/v1/routes" | "/healthz" => Response::new(routes.to_string().into()),
+                "/v1/routes" | "/healthz" => named(Response::new(routes.to_string().into())),
                 _ => answer(request).await,
             }
         }
@@ -63,10 +68,14 @@ where
 }
 
 fn stored() -> Reply {
-    Response::builder().header("etag", "\"v1\"").body(Full::default()).unwrap()
+    named(Response::builder().header("etag", "\"v1\"").body(Full::default()).unwrap())
 }
 
 fn failure(status: u16, code: &str) -> Reply {
+    named(nameless_failure(status, code))
+}
+
+fn nameless_failure(status: u16, code: &str) -> Reply {
     Response::builder().status(status).body(json!({ "error": code, "message": code }).to_string().into()).unwrap()
 }
 
@@ -89,12 +98,14 @@ async fn skip(seconds: u64) {
 async fn a_server_that_names_no_cluster_gets_no_write_though_a_route_leads_to_it() {
     let ((ours, our_url), (theirs, their_url)) = (socket().await, socket().await);
     let routes = json!({ "cluster": "ours", "routes": [{ "start": "", "leader": their_url, "replicas": [] }] });
-    serve(theirs, routes.clone(), async |_| failure(403, "it reached the other server"));
+    gate().listen(theirs, None, async |request| match request.method().is_safe() {
+        true => Response::new("{}".into()),
+        false => nameless_failure(403, "it reached the other server"),
+    });
     gate().listen(ours, None, move |request| {
-        let mut reply =
+        let reply =
             if request.uri().path() == "/v1/routes" { Response::new(routes.to_string().into()) } else { stored() };
-        reply.headers_mut().insert("oncekv-cluster", "ours".try_into().unwrap());
-        std::future::ready(reply)
+        std::future::ready(named(reply))
     });
     let client = Client::builder(&our_url).build().unwrap();
     client.load_routes("").await.unwrap();
@@ -142,7 +153,7 @@ async fn a_broken_download_never_ends_well() {
         let body = stream::iter([Ok(Frame::data(Bytes::from("start")))]).chain(broken).boxed();
         let head = Response::builder().header("content-length", MAX_VALUE_BYTES + 1).header("etag", "v1");
         let head = head.header("content-type", "a/b").header("last-modified", "Thu, 01 Jan 1970 00:00:00 GMT");
-        head.body(StreamBody::new(body)).unwrap()
+        named(head.body(StreamBody::new(body)).unwrap())
     });
     let mut download = Client::builder(&url).build().unwrap().download("k").await.unwrap().unwrap();
     for _ in 0..5 {
@@ -153,7 +164,7 @@ async fn a_broken_download_never_ends_well() {
 #[tokio::test]
 async fn a_gateways_failure_promises_nothing() {
     for status in [400, 403, 408, 413, 429, 503, 507] {
-        let answer = scripted(vec![failure(status, "Service Unavailable")]).await.put("k", "").await;
+        let answer = scripted(vec![nameless_failure(status, "unavailable")]).await.put("k", "").await;
         assert!(matches!(answer, Err(Error::OutcomeUnknown(_))), "{answer:?}");
     }
 }
@@ -176,7 +187,7 @@ async fn after_a_doubt_only_a_verdict_from_the_log_is_a_refusal() {
 
 #[tokio::test]
 async fn a_change_of_a_rule_in_doubt_is_not_repeated() {
-    let in_doubt = async || scripted(vec![failure(504, "outcome_unknown"), Response::new("{}".into())]).await;
+    let in_doubt = async || scripted(vec![failure(504, "outcome_unknown"), named(Response::new("{}".into()))]).await;
     for answer in [in_doubt().await.set_rule("a", &Default::default()).await, in_doubt().await.remove_rule("a").await] {
         assert!(matches!(answer, Err(Error::OutcomeUnknown(_))), "{answer:?}");
     }
@@ -190,7 +201,9 @@ async fn a_deadline_ends_a_scan_that_has_begun_but_not_a_wait_that_was_asked_for
             sleep(Duration::from_secs(15)).await;
             Ok::<_, io::Error>(Frame::data(Bytes::from(json!({ "key": "k", "deleted": true }).to_string() + "\n")))
         };
-        Response::new(StreamBody::new(stream::once(end).take((request.uri().path() == "/v1/scan").into()).boxed()))
+        named(Response::new(StreamBody::new(
+            stream::once(end).take((request.uri().path() == "/v1/scan").into()).boxed(),
+        )))
     });
     let client = Client::builder(&url).deadline(Duration::from_secs(8)).build().unwrap();
     for wait in [0, 20] {
@@ -203,7 +216,7 @@ async fn a_deadline_ends_a_scan_that_has_begun_but_not_a_wait_that_was_asked_for
 #[tokio::test]
 async fn the_current_point_is_found_behind_the_keys_that_an_earlier_release_gives() {
     let lines = [json!({ "key": "k", "deleted": true }), json!({ "done": true, "count": 1, "point": "P" })];
-    let client = scripted(vec![Response::new(lines.map(|line| format!("{line}\n")).concat().into())]).await;
+    let client = scripted(vec![named(Response::new(lines.map(|line| format!("{line}\n")).concat().into()))]).await;
     assert_eq!(client.scan("").current_point().await.unwrap().as_deref(), Some("P"));
 }
 
@@ -220,7 +233,7 @@ async fn a_download_keeps_moving_while_its_reader_is_busy() {
         });
         let head = Response::builder().header("content-length", count << 20).header("etag", "v1");
         let head = head.header("content-type", "a/b").header("last-modified", "Thu, 01 Jan 1970 00:00:00 GMT");
-        std::future::ready(head.body(StreamBody::new(stream::iter(pieces).boxed())).unwrap())
+        std::future::ready(named(head.body(StreamBody::new(stream::iter(pieces).boxed())).unwrap()))
     });
     let _download = Client::builder(&url).build().unwrap().download("k").await.unwrap().unwrap();
     for _ in 0..3000 {
@@ -242,14 +255,14 @@ async fn a_resend_that_the_store_cannot_judge_is_the_last() {
 #[tokio::test]
 async fn a_deletion_does_not_deny_its_earlier_steps() {
     let step = Response::new(json!({ "deleted": 7, "done": false, "cursor": "c" }).to_string().into());
-    let answer = scripted(vec![step, failure(401, "unauthorized")]).await.delete_prefix("a").await;
+    let answer = scripted(vec![named(step), failure(401, "unauthorized")]).await.delete_prefix("a").await;
     assert!(matches!(&answer, Err(Error::OutcomeUnknown(why)) if why.contains("7 keys")), "{answer:?}");
 }
 
 #[tokio::test]
 async fn a_step_in_doubt_is_not_repeated_once_the_store_may_have_forgotten_it() {
     let done = Response::new(json!({ "deleted": 7, "done": true }).to_string().into());
-    let client = scripted(vec![failure(504, "outcome_unknown"), failure(401, "unauthorized"), done]).await;
+    let client = scripted(vec![failure(504, "outcome_unknown"), failure(401, "unauthorized"), named(done)]).await;
     let mut deletion = client.delete_prefix("a");
     assert!(matches!(deletion.step().await, Err(Error::OutcomeUnknown(_))));
     skip(300).await;
@@ -320,7 +333,7 @@ async fn a_scan_that_reads_ahead_keeps_moving_while_its_reader_is_busy() {
                 made.fetch_add(1, Relaxed);
                 Ok::<_, io::Error>(Frame::data(Bytes::from(format!("{line}\n"))))
             });
-        std::future::ready(Response::new(StreamBody::new(stream::iter(lines).boxed())))
+        std::future::ready(named(Response::new(StreamBody::new(stream::iter(lines).boxed()))))
     });
     let mut scanner = Client::builder(&url).build().unwrap().scan("").read_ahead().await.unwrap();
     // That is more than a connection's buffers hold.
@@ -339,12 +352,10 @@ async fn a_node_that_names_no_cluster_while_it_starts_leaves_no_doubt() {
     let (listener, url) = socket().await;
     let count = Arc::new(AtomicUsize::new(0));
     gate().listen(listener, None, move |_| {
-        let named = |mut reply: Reply| {
-            reply.headers_mut().insert("oncekv-cluster", "ours".try_into().unwrap());
-            reply
-        };
+        let mut starting = nameless_failure(503, "unavailable");
+        starting.headers_mut().insert(oncekv_api::PROXIED, "true".try_into().unwrap());
         let is_starting = (1..6).contains(&count.fetch_add(1, Relaxed));
-        std::future::ready(if is_starting { failure(503, "unavailable") } else { named(stored()) })
+        std::future::ready(if is_starting { starting } else { stored() })
     });
     let client = Client::builder(&url).build().unwrap();
     assert!(client.is_ready().await);
@@ -385,7 +396,7 @@ where
         std::future::ready(stored())
     });
     gate().listen(leader, None, move |request| {
-        let usual = if request.method() == "PUT" { stored() } else { Response::new(hints.clone().into()) };
+        let usual = if request.method() == "PUT" { stored() } else { named(Response::new(hints.clone().into())) };
         let refusal = refusal(request.uri().path());
         async { refusal.await.unwrap_or(usual) }
     });

@@ -67,6 +67,7 @@ impl Node {
             sleep(Duration::from_millis(50)).await;
         }
         response.headers_mut().extend(offer.filter(|_| kind != Kind::Old));
+        response.headers_mut().insert("oncekv-cluster", HeaderValue::from_static("ours"));
         response.headers_mut().insert("etag", HeaderValue::from_static("\"v1\""));
         response
     }
@@ -127,6 +128,32 @@ async fn a_proxy_that_passes_the_upgrade_on_and_then_expects_http_gets_no_call()
     });
     put_at_once(&client, 50).await;
     assert_eq!(node.shared_puts.load(Relaxed), 0);
+}
+
+/// A proxy opens a tunnel only for a 101 that has the headers of an upgrade.
+#[tokio::test]
+async fn a_node_agrees_to_share_in_a_way_that_no_proxy_passes_on() {
+    let mut socket = TcpStream::connect(&Node::start(Kind::Current).await.address).await.unwrap();
+    let ask = "GET /v1/calls HTTP/1.1\r\nconnection: upgrade\r\nupgrade: oncekv-calls/1\r\nhost: localhost\r\n\r\n";
+    socket.write_all(ask.as_bytes()).await.unwrap();
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(socket.read_u8().await.unwrap());
+    }
+    let head = String::from_utf8(head).unwrap();
+    assert!(head.starts_with("HTTP/1.1 101 ") && !head.contains("upgrade"), "{head}");
+}
+
+#[test]
+fn a_call_ends_though_its_connection_is_on_a_runtime_that_rests() {
+    let serving = tokio::runtime::Runtime::new().unwrap();
+    let node = serving.block_on(Node::start(Kind::Current));
+    let client = Client::builder(&format!("http://{}", node.address)).build().unwrap();
+    let [first, second] = [(); 2].map(|()| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
+    while node.shared_puts.load(Relaxed) == 0 {
+        first.block_on(put_at_once(&client, 1));
+    }
+    second.block_on(async { timeout(Duration::from_secs(60), put_at_once(&client, 1)).await.unwrap() });
 }
 
 #[tokio::test]

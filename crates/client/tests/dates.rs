@@ -12,6 +12,10 @@ use std::{
 };
 use tokio::net::TcpListener;
 
+fn named() -> http::response::Builder {
+    Response::builder().header("oncekv-cluster", "ours")
+}
+
 /// Gives a client of a node whose clock is that far ahead, and the status of each write.
 async fn start(ahead: Duration, has_routes: bool) -> (Client, Arc<Mutex<Vec<u16>>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -20,14 +24,14 @@ async fn start(ahead: Duration, has_routes: bool) -> (Client, Arc<Mutex<Vec<u16>
     let seen = statuses.clone();
     let respond = move |request: Request<Upload>| {
         let now = SystemTime::now() + ahead;
-        let timed = Response::builder().header("oncekv-now", httpdate::fmt_http_date(now));
+        let timed = named().header("oncekv-now", httpdate::fmt_http_date(now));
         let date = request.headers().get("date").map(|it| httpdate::parse_http_date(it.to_str().unwrap()).unwrap());
         let head = match date {
             _ if request.method().is_safe() && has_routes => timed,
-            _ if request.method().is_safe() => Response::builder(),
+            _ if request.method().is_safe() => named(),
             Some(date) if date + Duration::from_secs(300) < now => timed.status(400),
-            Some(_) => Response::builder().header("etag", "\"v1\""),
-            None => Response::builder().status(428),
+            Some(_) => named().header("etag", "\"v1\""),
+            None => named().status(428),
         };
         let response = head.body(Full::new(Bytes::from(r#"{"routes":[]}"#))).unwrap();
         seen.lock().unwrap().extend((!request.method().is_safe()).then(|| response.status().as_u16()));
@@ -64,7 +68,7 @@ async fn a_retry_has_the_date_of_the_attempt_that_may_have_been_applied() {
         let date = request.headers().get("date").map(|it| httpdate::parse_http_date(it.to_str().unwrap()).unwrap());
         date.into_iter().for_each(|date| sender.send(date).unwrap());
         let is_in_doubt = date.is_some() && first.get_or_init(Instant::now).elapsed() < Duration::from_secs(3);
-        let head = Response::builder().status(if is_in_doubt { 504 } else { 200 }).header("etag", "\"v1\"");
+        let head = named().status(if is_in_doubt { 504 } else { 200 }).header("etag", "\"v1\"");
         std::future::ready(head.body(Full::new(Bytes::from(r#"{"routes":[]}"#))).unwrap())
     };
     Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()).listen(listener, None, respond);

@@ -65,7 +65,8 @@ impl Node {
         gate.listen(listener, None, move |request| {
             let mut script = shared.lock().unwrap();
             let delay = if request.uri().path().starts_with("/v1/kv/") { script.delay } else { Duration::ZERO };
-            let response = respond(&mut script, request);
+            let mut response = respond(&mut script, request);
+            response.headers_mut().insert("oncekv-cluster", "ours".try_into().unwrap());
             async move {
                 tokio::time::sleep(delay).await;
                 response
@@ -128,19 +129,25 @@ async fn writes_go_to_the_leader_and_elsewhere_once_it_stops() {
     assert_eq!((first.seen().len(), leader.seen().len()), (1, 1));
 }
 
-/// A client of `node`, which names as the leader a socket that takes requests and never answers.
-async fn client_with_silent_leader(node: &Node) -> (Client, TcpListener) {
+/// A client of `node`, which names as the leader one that says whose it is, and answers nothing else.
+async fn client_with_silent_leader(node: &Node) -> Client {
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     node.script.lock().unwrap().leader = Some(format!("http://{}", silent.local_addr().unwrap()));
+    Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()).listen(silent, None, async |request| {
+        if request.uri() != "/v1/routes?start=0&end=0" {
+            std::future::pending::<()>().await;
+        }
+        Response::builder().header("oncekv-cluster", "ours").body(String::new()).unwrap()
+    });
     let client = Client::builder(&node.url).timeout(Duration::from_secs(10)).build().unwrap();
     client.load_routes("").await.unwrap();
-    (client, silent)
+    client
 }
 
 #[tokio::test]
 async fn a_silent_node_is_given_up_on_and_then_avoided() {
     let node = Node::start(&[]).await;
-    let (client, _silent) = client_with_silent_leader(&node).await;
+    let client = client_with_silent_leader(&node).await;
     let (plain, keyed) = tokio::join!(client.put("k", "").at_most_once(), client.put("k", ""));
     assert!(matches!(&plain, Err(Error::OutcomeUnknown(why)) if why.contains("fell silent")), "{plain:?}");
     assert_eq!((keyed.unwrap(), node.seen().len()), ("v1".into(), 1));

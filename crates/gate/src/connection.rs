@@ -246,7 +246,7 @@ impl Gate {
         // The handler refuses a request for which this fails.
         let (timeout, is_bulk) = head::load(&head.headers).unwrap_or_default();
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout.saturating_sub(waited)));
-        let urgency = Urgency { deadline, is_bulk, has_waited: false, left: link.left.clone() };
+        let urgency = Urgency::new(deadline, is_bulk, link.clone());
         let (upload, is_safe) = (Upload::new(body, self.limits.idle, caller.clone()), head.method.is_safe());
         head.extensions.insert(caller);
         let answer = with_urgency(urgency, Box::pin(handler(Request::from_parts(head, upload))));

@@ -83,7 +83,10 @@ impl Service for Dated {
         let departure = urgency
             .filter(|_| matches!(request, Request::Write(_) | Request::Batch(_) | Request::DeleteSpan(_)))
             .map(Urgency::departure);
-        self.node.call_for(arrival, departure, request)
+        match departure.transpose() {
+            Ok(departure) => self.node.call_for(arrival, departure, request),
+            Err(gone) => Box::pin(std::future::ready(Err(gone))),
+        }
     }
 }
 

@@ -34,6 +34,9 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// How long we go on discarding a refused upload. Closing sooner would reset the connection, and lose our answer.
 const LINGER: Duration = Duration::from_secs(10);
 const SWAMPED_LINGER: Duration = Duration::from_millis(100);
+/// A client that closes its half of the connection after the request looks like one that has left. So its write may still begin
+/// for this long.
+const HALF_CLOSE_GRACE: Duration = Duration::from_millis(500);
 /// After a stop begins, how long a quiet connection may still bring a request.
 const LAST_CALL: Duration = Duration::from_millis(500);
 /// The reason of a refusal for too many connections or requests.
@@ -128,8 +131,7 @@ impl Gate {
         let socket = Watched::new(socket, self.limits.idle);
         let (closed, limit_unsent) = (pin!(socket.closed()), socket.unsent_limiter());
         let note_leaving = async {
-            rare(closed).await;
-            link.left.cancel();
+            link.leave(HALF_CLOSE_GRACE.saturating_sub(rare(closed).await));
             pending().await
         };
         let mut stream = match tls {

@@ -13,7 +13,7 @@ use std::{
     mem::MaybeUninit,
     pin::Pin,
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc, Mutex, MutexGuard, OnceLock,
         atomic::{
             AtomicBool, AtomicU64, AtomicUsize,
             Ordering::{Relaxed, SeqCst},
@@ -40,6 +40,8 @@ pub(crate) struct Link {
     pub hang_up: CancellationToken,
     /// The client has closed its half.
     pub left: CancellationToken,
+    /// Set by then. From this time on, no request of that client begins to change anything.
+    gone_at: OnceLock<Instant>,
     /// For a request whose body has stopped arriving.
     pub silence: Alarm,
     /// For a request whose answer is due.
@@ -91,6 +93,15 @@ impl Link {
 
     pub fn is_shared(&self) -> bool {
         self.is_shared.load(Relaxed)
+    }
+
+    pub fn leave(&self, grace: Duration) {
+        self.gone_at.get_or_init(|| Instant::now() + grace);
+        self.left.cancel();
+    }
+
+    pub fn gone_at(&self) -> Option<Instant> {
+        self.gone_at.get().copied()
     }
 
     /// Readies a call's link for another call. False if anything still refers to the first.

@@ -7,6 +7,7 @@ use crate::alarm::Alarm;
 use rustix::net::Shutdown;
 use std::{
     io::{self, ErrorKind, IoSlice},
+    os::fd::AsRawFd,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -23,6 +24,7 @@ use tokio::{
 
 /// How many tries in a row must fail.
 const TRIES: u32 = 4;
+const TCP_ESTABLISHED: u8 = 1;
 
 pub(crate) struct Watched {
     reader: OwnedReadHalf,
@@ -40,11 +42,19 @@ impl Watched {
         Self { reader, writer: writer.into(), idle, alarm: Alarm::default(), next_try: None, failed_tries: 0 }
     }
 
-    /// Ends once the client has closed its half of the connection, however much of what it sent is unread.
-    pub fn closed(&self) -> impl Future<Output = ()> + use<> {
+    /// Ends once the client has closed its half of the connection, however much of what it sent is unread. Gives how long
+    /// ago that was, since we may have stood still.
+    pub fn closed(&self) -> impl Future<Output = Duration> + use<> {
         let writer = self.writer.clone();
-        // The socket was not registered for urgent data, so only a close makes it ready for that.
-        async move { _ = writer.ready(Interest::PRIORITY).await }
+        async move {
+            let info = || oncekv_system::sockets::tcp_info((*writer).as_ref().as_raw_fd());
+            // A new connection is read before the runtime has heard of its close.
+            if !info().is_ok_and(|it| it.tcpi_state != TCP_ESTABLISHED) {
+                // The socket was not registered for urgent data, so only a close makes it ready for that.
+                _ = writer.ready(Interest::PRIORITY).await;
+            }
+            Duration::from_millis(info().map_or(0, |it| it.tcpi_last_ack_recv.min(it.tcpi_last_data_recv)).into())
+        }
     }
 
     /// For when the connection comes to be shared.

@@ -1,12 +1,11 @@
 //! How long a request's caller will wait, and whether it still does. The node is told with each call.
 
-use oncekv_types::Departure;
-use std::{cell::RefCell, time::Duration};
+use crate::socket::Link;
+use oncekv_types::{Departure, Error};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep_until};
-use tokio_util::sync::CancellationToken;
 
-/// A client that closes its half of the connection after the request looks like one that has left. It is still served
-/// if its write need not wait.
+/// How long a write may wait in a queue, though its client has left.
 const GRACE: Duration = Duration::from_millis(100);
 /// A refusal should come within 100 ms, and the body has yet to be read and forwarded.
 const LONG_WAIT: Duration = Duration::from_millis(80);
@@ -21,11 +20,21 @@ pub struct Urgency {
     pub is_bulk: bool,
     /// See [`oncekv_types::Arrival::has_waited`].
     pub has_waited: bool,
-    /// Cancelled once the caller's connection has ended.
-    pub left: CancellationToken,
+    link: Arc<Link>,
+    /// The request has made a write.
+    has_begun: bool,
 }
 
 impl Urgency {
+    pub(crate) fn new(deadline: Option<Instant>, is_bulk: bool, link: Arc<Link>) -> Self {
+        Self { deadline, is_bulk, has_waited: false, link, has_begun: false }
+    }
+
+    /// Ends once the caller's connection has ended, or its call has been reset.
+    pub async fn left(&self) {
+        self.link.left.cancelled().await;
+    }
+
     /// That of the request which this task serves.
     pub fn current() -> Option<Self> {
         URGENCY.try_with(|urgency| urgency.borrow().clone()).ok()
@@ -33,7 +42,8 @@ impl Urgency {
 
     /// Whether the current request's caller has left, or has said that it would by now.
     pub fn is_over() -> bool {
-        Self::current().is_some_and(|it| it.left.is_cancelled() || it.deadline.is_some_and(|end| end <= Instant::now()))
+        Self::current()
+            .is_some_and(|it| it.link.gone_at().is_some() || it.deadline.is_some_and(|end| end <= Instant::now()))
     }
 
     /// For when the request's access key has turned out to be a bulk one.
@@ -45,13 +55,19 @@ impl Urgency {
         let _is_no_request = URGENCY.try_with(|urgency| urgency.borrow_mut().has_waited |= time >= LONG_WAIT);
     }
 
-    /// For a call that is made now.
-    pub(crate) fn departure(self) -> Departure {
-        let graced_until = Instant::now() + GRACE;
-        Box::pin(async move {
-            self.left.cancelled().await;
-            sleep_until(graced_until).await;
-        })
+    /// For a write that is made now. It fails if that is the request's first, and the caller has gone. Later ones finish or
+    /// undo what the first has begun.
+    pub(crate) fn departure(self) -> Result<Departure, Error> {
+        let now = Instant::now();
+        if !self.has_begun && self.link.gone_at().is_some_and(|at| at <= now) {
+            return Err(Error::Unavailable);
+        }
+        let _is_no_request = URGENCY.try_with(|urgency| urgency.borrow_mut().has_begun = true);
+        Ok(Box::pin(async move {
+            self.left().await;
+            let gone_at = self.link.gone_at().filter(|_| !self.has_begun);
+            sleep_until(gone_at.map_or(now + GRACE, |at| at.min(now + GRACE))).await;
+        }))
     }
 }
 

@@ -93,7 +93,7 @@ impl Node {
             "/stream" => streamed(stream::iter(0..number).map(|_| Ok(value(1000)))),
             "/broken" => streamed(stream::iter([Ok(value(number)), Err(io::Error::other("gone"))])),
             "/until-left" => {
-                Urgency::current().unwrap().left.cancelled().await;
+                Urgency::current().unwrap().left().await;
                 self.note("left");
                 whole(Bytes::new())
             }
@@ -438,4 +438,15 @@ proptest! {
             timeout(SECOND, calls).await.expect("a call never ends");
         });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_have_been_answered_earn_a_dead_connection_no_time() {
+    let (node, is_up) = (Node::new(), watch::Sender::new(true));
+    let client = node.connect_slowly(is_up.subscribe()).await;
+    for _ in 0..40 {
+        assert_eq!(call(&client, "/unknown/0", value(10_000)).await.unwrap().0, 404);
+    }
+    is_up.send_replace(false);
+    assert!(matches!(timeout(14 * SECOND, call(&client, "/whole/1", Bytes::new())).await, Ok(Err(Failure::Broken(_)))));
 }

@@ -58,7 +58,10 @@ impl Api {
 }
 
 pub fn stream(content_type: &'static str, frames: Frames) -> Reply {
-    typed(content_type, Reply::new(Either::Right(StreamBody::new(frames))))
+    let mut reply = typed(content_type, Reply::new(Either::Right(StreamBody::new(frames))));
+    // Or nginx would hold back the head of a wait for changes.
+    reply.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+    reply
 }
 
 pub fn push_json_line(buffer: &mut Vec<u8>, value: &impl Serialize) {

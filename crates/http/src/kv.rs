@@ -214,7 +214,7 @@ fn check_size(attributes: &Attributes) -> Result<(), String> {
 fn describe(status: StatusCode, item: &Item, length: u64) -> Reply {
     let mut reply = body::empty(status);
     let headers = reply.headers_mut();
-    headers.reserve(12);
+    headers.reserve(14);
     headers.insert(header::ETAG, conditions::etag(item.version));
     headers.insert(header::LAST_MODIFIED, httpdate::fmt_http_date(modified(item)).try_into().expect("plain text"));
     // Or a cache would guess a lifetime from Last-Modified, and serve stale values.
@@ -227,6 +227,10 @@ fn describe(status: StatusCode, item: &Item, length: u64) -> Reply {
         return reply;
     }
     headers.insert(header::CONTENT_LENGTH, length.into());
+    // A proxy that compresses the value changes its length and its ETag.
+    let version = item.version.to_string().try_into().expect("plain text");
+    headers.insert(const { HeaderName::from_static(oncekv_api::VERSION) }, version);
+    headers.insert(const { HeaderName::from_static(oncekv_api::SIZE) }, size_bytes(item).into());
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     headers.extend(expiry::header(item).map(|time| (HeaderName::from_static(EXPIRES), time)));
     let others = item.attributes.iter().filter(|(name, _)| *name != CONTENT_TYPE && !is_reserved(name));

@@ -233,6 +233,9 @@ impl Route {
         if self.handler == Handler::Patch {
             grant.require(Role::ReadOnly)?;
         }
+        if self.handler == Handler::Routes && grant.require(Role::ReadWrite).is_ok() {
+            return Ok(());
+        }
         grant.require(self.role)
     }
 

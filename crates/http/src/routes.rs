@@ -1,9 +1,11 @@
 //! Tells clients which node to ask. A range's bounds are cut to what the caller may see, since they come from keys.
+//! One who may only write gets no bound at all: the route of its first key stands for all of its keys.
 //!
 //! A route may lead to another cluster. So every answer names ours, and a request that names another is refused.
 
 use crate::{Api, Call, body::Reply, failure::Failure, receive::now_header};
 use http::{HeaderMap, HeaderName, StatusCode};
+use oncekv_access::Role;
 use oncekv_api::{CLUSTER, MISSING, RouteHint, RouteHints};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Error, Key, NodeId, Route, Space, Span};
@@ -59,6 +61,8 @@ impl Api {
         if span.is_empty() {
             return Ok(own);
         }
+        let may_read = call.grant.require(Role::ReadOnly).is_ok();
+        let span = if may_read { span } else { Span { start: allowed.start.clone(), end: allowed.start.successor() } };
         let (routes, nodes) = match call.service.call(Request::Routes(span)).await? {
             Response::Routes { routes, nodes } => (routes, nodes),
             other => panic!("a request for routes was answered with {other:?}"),
@@ -72,7 +76,7 @@ impl Api {
             voters().filter(|it| !it.zone.is_empty()).map(|it| (it.http_url.clone(), it.zone.clone())).collect();
         let name = |bound: Key| bound.raw().strip_prefix(&[Space::User as u8]).map(oncekv_api::encode);
         let hint = |route: &Route| {
-            let span = route.range.span.intersection(&allowed);
+            let span = if may_read { route.range.span.intersection(&allowed) } else { allowed.clone() };
             Some(RouteHint {
                 start: name(span.start)?,
                 end: name(span.end),

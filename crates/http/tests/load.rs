@@ -105,6 +105,23 @@ async fn the_node_knows_how_long_a_caller_will_wait_and_when_it_leaves() {
     timeout(Duration::from_secs(8), departure).await.expect("its leaving went unnoticed");
 }
 
+#[tokio::test]
+async fn no_write_begins_whose_client_left_while_the_node_stood_still() {
+    use std::io::Write;
+    let mut server = Server::start().await;
+    let (mut socket, token) = (std::net::TcpStream::connect(server.address).unwrap(), server.admin.expose_token());
+    let head = format!("PUT /v1/kv/k HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n");
+    socket.write_all(format!("{head}content-length: 1\r\n\r\nx").as_bytes()).unwrap();
+    socket.shutdown(std::net::Shutdown::Write).unwrap();
+    // The node runs on this thread.
+    std::thread::sleep(Duration::from_secs(1));
+    socket.set_nonblocking(true).unwrap();
+    tokio::select! {
+        _ = server.writes.recv() => panic!("it has begun"),
+        answer = common::answer(TcpStream::from_std(socket).unwrap()) => assert!(answer.starts_with("HTTP/1.1 503")),
+    }
+}
+
 fn thousand_puts(attributes: usize) -> String {
     let attributes = serde_json::Map::from_iter((0..attributes).map(|number| (format!("a{number}"), "".into())));
     let put = |number: usize| serde_json::json!({ "put": number.to_string(), "size": 1, "attributes": attributes });

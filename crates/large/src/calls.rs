@@ -180,7 +180,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_refusal_is_not_sat_out_beyond_the_callers_deadline() {
         let (began, refusal) = (Instant::now(), Err::<(), _>(Error::Overloaded(Limit::Disk)));
-        let urgency = Urgency { deadline: Some(began + Duration::from_millis(250)), ..Urgency::default() };
+        let mut urgency = Urgency::default();
+        urgency.deadline = Some(began + Duration::from_millis(250));
         assert_eq!(with_urgency(urgency, patiently(Duration::from_secs(7), || async { refusal })).await, refusal);
         assert!(began.elapsed() < Duration::from_millis(400), "{:?}", began.elapsed());
     }

@@ -17,6 +17,12 @@ def settings(tmp_path_factory):
         yield {"endpoint": f"https://127.0.0.1:{cluster.port}", "token": f"{cluster.token}\n", "ca_file": cluster.ca}
 
 
+@pytest.fixture(scope="module")
+def open_cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("open"), secure=False) as cluster:
+        yield cluster
+
+
 @pytest.fixture
 def own_cluster(tmp_path):
     with Cluster(tmp_path, secure=False) as cluster:

@@ -1,8 +1,9 @@
-//! What the index and the host both need of the operating system.
+//! What the index, the host and the front ends need of the operating system.
 
 pub mod errors;
 pub mod files;
 pub mod pool;
 pub mod seal;
+pub mod sockets;
 pub mod threads;
 pub mod twin;

@@ -1,16 +1,20 @@
 //! A caller's hold on its call. Dropping it withdraws the call, or tells the node that nobody waits for it.
 
-use super::{Failure, Shared};
-use crate::AnswerHead;
+use super::{
+    Failure, Shared,
+    driver::{DEAD_BEATS, SILENT_BEATS},
+};
+use crate::{AnswerHead, HEARTBEAT};
 use bytes::Bytes;
 use http::Response;
 use hyper::body::{Body, Frame, SizeHint};
 use std::{
     future::poll_fn,
     pin::Pin,
-    sync::Arc,
-    task::{Context, Poll, ready},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll, Waker, ready},
 };
+use tokio::time::{Instant, Sleep, sleep};
 
 /// Far more than the longest attributes take.
 const MOST_HEAD_BYTES: usize = 256 << 10;
@@ -19,6 +23,10 @@ const MOST_HEAD_BYTES: usize = 256 << 10;
 pub struct Pending<B> {
     shared: Arc<Shared<B>>,
     id: usize,
+    /// The driver may be on another runtime, which rests. So each caller has a timer of its own.
+    timer: Option<Pin<Box<Sleep>>>,
+    driver_beats: usize,
+    missed_beats: usize,
 }
 
 /// An answer's body. It ends well only at its stated length.
@@ -35,14 +43,34 @@ fn broken(why: impl ToString) -> Failure {
 
 impl<B> Pending<B> {
     pub(super) fn new(shared: Arc<Shared<B>>, id: usize) -> Self {
-        Self { shared, id }
+        Self { shared, id, timer: None, driver_beats: 0, missed_beats: 0 }
     }
 
-    fn poll_chunk(&self, cx: &Context<'_>) -> Poll<Result<Option<Bytes>, Failure>> {
-        self.shared.change(|table| table.poll_chunk(self.id, cx))
+    fn poll_chunk(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, Failure>> {
+        const UNDRIVEN: &str = "the connection's task is not being run";
+        if let chunk @ Poll::Ready(_) = self.shared.change(|table| table.poll_chunk(self.id, cx)) {
+            return chunk;
+        }
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(HEARTBEAT)));
+        while timer.as_mut().poll(cx).is_ready() {
+            timer.as_mut().reset(Instant::now() + HEARTBEAT);
+            let before = std::mem::replace(&mut self.driver_beats, self.shared.beats.load(Relaxed));
+            self.missed_beats = if before == self.driver_beats { self.missed_beats + 1 } else { 0 };
+            if self.missed_beats > DEAD_BEATS {
+                return Poll::Ready(Err(broken(UNDRIVEN)));
+            }
+            if self.missed_beats == SILENT_BEATS + 1 {
+                let callers = self.shared.change(|table| {
+                    table.turn_back(&UNDRIVEN.into());
+                    std::mem::take(&mut table.to_wake)
+                });
+                callers.into_iter().for_each(Waker::wake);
+            }
+        }
+        Poll::Pending
     }
 
-    pub async fn answer(self) -> Result<Response<Answer<B>>, Failure> {
+    pub async fn answer(mut self) -> Result<Response<Answer<B>>, Failure> {
         let mut first = Bytes::new();
         let head = loop {
             match AnswerHead::length(&first) {

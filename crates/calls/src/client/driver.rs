@@ -22,9 +22,9 @@ use tokio::{
 const FIRST_READ_BYTES: usize = 8 << 10;
 const MOST_READ_BYTES: usize = 256 << 10;
 /// After so many heartbeats that did not come, new calls go elsewhere. The connection may have died unseen.
-const SILENT_BEATS: usize = 3;
+pub const SILENT_BEATS: usize = 3;
 /// After so many, its calls fail. That is longer than any answer takes to begin.
-const DEAD_BEATS: usize = 24;
+pub const DEAD_BEATS: usize = 24;
 /// What has been sent may still wait in buffers and tunnels. It is given time to pass a link of 25 KB a second.
 const MOST_BUFFERED_BYTES: usize = 8 << 20;
 const SLOWEST_BYTES_A_BEAT: usize = 12_500;
@@ -136,6 +136,7 @@ where
     fn count_beats(&mut self, cx: &mut Context<'_>, mut beat: Pin<&mut Sleep>) -> io::Result<()> {
         while beat.as_mut().poll(cx).is_ready() {
             beat.as_mut().reset(Instant::now() + HEARTBEAT);
+            self.shared.beats.fetch_add(1, Relaxed);
             let buffered_bytes = self.shared.change(|table| {
                 self.silent_beats = if table.load_bytes > 0 { self.silent_beats + 1 } else { 0 };
                 table.is_retired |= self.silent_beats > SILENT_BEATS;

@@ -62,6 +62,8 @@ struct Shared<B> {
     large_calls: AtomicUsize,
     is_retired: AtomicBool,
     is_backed_up: AtomicBool,
+    /// How often the driver's timer has run out, which shows that it runs.
+    beats: AtomicUsize,
 }
 
 impl<B> Shared<B> {
@@ -100,9 +102,9 @@ impl<B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin> C
         let Ok(Some(crate::Frame::Credit { bytes, .. })) = crate::Parser::default().next(&mut header[..].into()) else {
             return Err(io::Error::other("the node did not agree to share the connection"));
         };
-        let (load_bytes, large_calls, is_retired, is_backed_up) = Default::default();
-        let shared =
-            Arc::new(Shared { table: Table::new(bytes).into(), load_bytes, large_calls, is_retired, is_backed_up });
+        let (load_bytes, large_calls, is_retired, is_backed_up, beats) = Default::default();
+        let table = Table::new(bytes).into();
+        let shared = Arc::new(Shared { table, load_bytes, large_calls, is_retired, is_backed_up, beats });
         Ok((Self(shared.clone()), driver::Driver::new(shared, stream).run()))
     }
 }

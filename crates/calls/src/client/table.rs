@@ -36,6 +36,7 @@ struct Call<B> {
     stage: Stage,
     /// What has yet to be sent of it.
     request: Option<Outgoing<B>>,
+    body_bytes: usize,
     load_bytes: usize,
     is_large: bool,
     is_wanted: bool,
@@ -107,9 +108,15 @@ impl<B> Table<B> {
         self.is_retired && self.wanted_calls == 0
     }
 
-    /// The bodies that have been sent, and that the node has given no credit for.
+    /// The bodies that have been sent, and that the node has neither answered nor given credit for.
     pub fn unconfirmed_bytes(&self) -> usize {
-        (self.window_bytes - self.credit_bytes).max(0) as usize
+        let open = self.calls.iter().filter(|(_, call)| matches!(call.stage, Stage::Sent(_)));
+        ((self.window_bytes - self.credit_bytes).max(0) as usize).min(open.map(|(_, call)| call.body_bytes).sum())
+    }
+
+    /// Takes no more calls, and ends those that have yet to be sent.
+    pub fn turn_back(&mut self, why: &Arc<str>) {
+        self.close(why, Some(self.sent_total));
     }
 
     pub fn wanted_calls(&self) -> usize {
@@ -131,6 +138,7 @@ impl<B> Table<B> {
         };
         let id = self.calls.insert(Call {
             stage: Stage::Queued,
+            body_bytes: request.body_bytes,
             request: Some(request),
             load_bytes,
             is_large,

@@ -136,7 +136,7 @@ impl NewFile {
     }
 
     pub async fn fill_with(self, download: &mut Download) -> Result<()> {
-        unless_interrupted(copy_download(download, &self.file)).await?;
+        unless_interrupted(copy_download(download, self.file.try_clone()?)).await?;
         Ok(self.finish()?)
     }
 }
@@ -178,9 +178,10 @@ pub fn leads_to(path: &Path, open: impl AsFd) -> bool {
     path.is_symlink() && both.is_some_and(|(one, other)| (one.st_dev, one.st_ino) == (other.st_dev, other.st_ino))
 }
 
-pub async fn copy_download(download: &mut Download, mut out: impl Write) -> Result<()> {
+/// A slow reader of `out` must not block the runtime, which keeps the download moving.
+pub async fn copy_download(download: &mut Download, mut out: impl Write + Send + 'static) -> Result<()> {
     while let Some(bytes) = download.next_bytes().await? {
-        out.write_all(&bytes)?;
+        out = tokio::task::spawn_blocking(move || out.write_all(&bytes).map(|()| out)).await??;
     }
     Ok(out.flush()?)
 }

@@ -196,7 +196,8 @@ fn a_slow_cp_keeps_its_scan_moving_and_can_be_interrupted() {
             let chunks = [&entry.repeat(KEYS - 4), &entry, &entry, &entry, &entry, &end, ""];
             let chunks = &chunks[if head.contains("/v1/scan") { 0 } else { 6 }..];
             let body: String = chunks.iter().map(|it| format!("{:x}\r\n{it}\r\n", it.len())).collect();
-            let answer = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n{body}");
+            let framing = "Connection: close\r\nTransfer-Encoding: chunked";
+            let answer = format!("HTTP/1.1 200 OK\r\nOncekv-Cluster: ours\r\n{framing}\r\n\r\n{body}");
             client.write_all(answer.as_bytes()).unwrap();
             if head.contains("/v1/scan") {
                 // The client hangs up once it has taken everything.

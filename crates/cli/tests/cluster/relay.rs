@@ -16,7 +16,7 @@ pub enum Verdict {
     PauseAfter(u64, Box<dyn FnOnce() + Send>),
     /// Once the node has answered, this runs. The client then gets a gateway's error with that status, or nothing.
     Replace(Option<u16>, Box<dyn FnOnce() + Send>),
-    /// The node hears nothing.
+    /// The node hears nothing. A success, or a body with an `error`, is given in its name.
     Answer(u16, serde_json::Value),
 }
 
@@ -62,6 +62,19 @@ impl Relay {
     }
 }
 
+/// The header that names the cluster: that of the rest of this request's head, or else the node's.
+fn cluster_line(request: &mut impl BufRead, port: u16) -> Option<String> {
+    let find = |head: &mut dyn BufRead| {
+        let mut lines = head.lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+        lines.find(|line| line.starts_with("oncekv-cluster:")).map(|line| line + "\r\n")
+    };
+    find(request).or_else(|| {
+        let mut node = TcpStream::connect(("127.0.0.1", port)).ok()?;
+        node.write_all(b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").ok()?;
+        find(&mut BufReader::new(node))
+    })
+}
+
 /// One request a connection.
 fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
     let (mut request, mut line) = (BufReader::new(client.try_clone()?), String::new());
@@ -77,7 +90,9 @@ fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
         }
         Verdict::Answer(status, body) => {
             let head = format!("HTTP/1.1 {status} \r\nConnection: close\r\nContent-Length: {}", body.to_string().len());
-            client.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
+            let name =
+                (status == 200 || body.get("error").is_some()).then(|| cluster_line(&mut request, port)).flatten();
+            client.write_all(format!("{head}\r\n{}\r\n{body}", name.unwrap_or_default()).as_bytes())?;
             return io::copy(&mut request, &mut io::sink()).map(drop);
         }
     };

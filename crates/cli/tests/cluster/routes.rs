@@ -23,7 +23,11 @@ struct Guarded {
 
 impl Guarded {
     fn start() -> Self {
-        let (cluster, admin_file) = Cluster::secured("--nodes 1 --set limits.idle=10m");
+        Self::start_with("")
+    }
+
+    fn start_with(more: &str) -> Self {
+        let (cluster, admin_file) = Cluster::secured(&format!("--nodes 1 --set limits.idle=10m {more}"));
         Self { admin: cluster.read(&admin_file).trim().into(), cluster, admin_file }
     }
 

@@ -62,7 +62,7 @@ impl Open {
 
     fn give_up(&mut self) {
         self.is_given_up = true;
-        self.link.left.cancel();
+        self.link.leave(std::time::Duration::ZERO);
         self.link.inflow.cut_off();
         self.wake();
     }

@@ -110,15 +110,6 @@ fn watch(tcp: &TcpStream, silence: Duration) -> io::Result<()> {
 }
 
 /// How many packets the kernel has had to send again on this connection.
-#[allow(unsafe_code, reason = "none of our libraries reads TCP_INFO")]
 pub fn packets_resent(socket: RawFd) -> io::Result<u32> {
-    let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: the struct has only integers, and the kernel writes no more than `len` bytes of it.
-    unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        match libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut len) {
-            0 => Ok(info.tcpi_total_retrans),
-            _ => Err(io::Error::last_os_error()),
-        }
-    }
+    Ok(oncekv_system::sockets::tcp_info(socket)?.tcpi_total_retrans)
 }

@@ -83,6 +83,22 @@ fn a_token_stays_within_its_prefixes_and_actions() {
 }
 
 #[test]
+fn a_token_that_may_only_write_gets_one_route_for_all_its_keys() {
+    let node = Guarded::start_with("--set range.max_size=1MiB");
+    for name in ["u/ada", "u/zoe"] {
+        let value = String::from_iter((0..1 << 20).map(|_| rand::random_range('!'..='~')));
+        assert_eq!(node.send(&node.admin, &format!("PUT /v1/kv/{name}"), &[], &value).status, 200);
+    }
+    let [reader, writer] = ["read", "write"].map(|action| node.token(&node.admin, &["u/"], &[action]));
+    let starts = |token, query| {
+        let routes = node.send(token, &format!("GET /v1/routes?{query}"), &[], "").json()["routes"].take();
+        Vec::from_iter(routes.as_array().unwrap().iter().map(|route| route["start"].as_str().unwrap().to_owned()))
+    };
+    until("it has split", || starts(&reader, "prefix=u/") == ["u/", "u/z"]);
+    assert_eq!([starts(&writer, "prefix=u/"), starts(&writer, "start=u/zoe")], [["u/"]; 2]);
+}
+
+#[test]
 fn a_token_gives_a_value_no_etag_checksum_or_date() {
     let node = Guarded::start();
     let key = node.key("read-write", "u/");
