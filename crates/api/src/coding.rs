@@ -9,23 +9,27 @@ use std::fmt;
 pub const ZSTD_CODING: &str = "oncekv-zstd";
 /// The body is a patch to an earlier version.
 pub const EDITS_CODING: &str = "oncekv-edits";
+/// Format 8. The same, with a checksum of that version, which spares its leader reading it.
+pub const CHECKED_EDITS_CODING: &str = "oncekv-checked-edits";
 /// A [`CodedValue`].
 pub const VALUE: &str = "oncekv-value";
 /// The code of the refusal that asks for the value in place of edits.
 pub const NEEDS_VALUE: &str = "needs_value";
 
-/// Written `SIZE CHECKSUM`, and for edits `SIZE CHECKSUM DIGEST BASE`. The checksum and the digest are hexadecimal.
+/// Written `SIZE CHECKSUM`, and for edits `SIZE CHECKSUM DIGEST BASE`, after which checked ones have their `base_check`.
+/// Checksums and the digest are hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CodedValue {
     Compressed(Fingerprint),
-    Edited { fingerprint: Fingerprint, digest: u64, base: Version },
+    Edited { fingerprint: Fingerprint, digest: u64, base: Version, base_check: Option<u64> },
 }
 
 impl CodedValue {
     pub fn coding(&self) -> &'static str {
         match self {
             Self::Compressed(_) => ZSTD_CODING,
-            Self::Edited { .. } => EDITS_CODING,
+            Self::Edited { base_check: None, .. } => EDITS_CODING,
+            Self::Edited { .. } => CHECKED_EDITS_CODING,
         }
     }
 
@@ -33,11 +37,16 @@ impl CodedValue {
     pub fn parse(coding: &str, text: &str) -> Option<Self> {
         let mut words = text.split(' ');
         let size_bytes = words.next()?.parse().ok().filter(|&bytes| bytes as usize <= MAX_VALUE_BYTES)?;
-        let mut hexadecimal = || u64::from_str_radix(words.next()?, 16).ok();
-        let fingerprint = Fingerprint { size_bytes, checksum: hexadecimal()? };
+        let hexadecimal = |word: Option<&str>| u64::from_str_radix(word?, 16).ok();
+        let fingerprint = Fingerprint { size_bytes, checksum: hexadecimal(words.next())? };
         let value = match coding {
             ZSTD_CODING => Self::Compressed(fingerprint),
-            EDITS_CODING => Self::Edited { fingerprint, digest: hexadecimal()?, base: words.next()?.parse().ok()? },
+            EDITS_CODING | CHECKED_EDITS_CODING => Self::Edited {
+                fingerprint,
+                digest: hexadecimal(words.next())?,
+                base: words.next()?.parse().ok()?,
+                base_check: if coding == EDITS_CODING { None } else { Some(hexadecimal(words.next())?) },
+            },
             _ => return None,
         };
         words.next().is_none().then_some(value)
@@ -48,7 +57,9 @@ impl fmt::Display for CodedValue {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let (Self::Compressed(fingerprint) | Self::Edited { fingerprint, .. }) = self;
         write!(f, "{} {:x}", fingerprint.size_bytes, fingerprint.checksum)?;
-        if let Self::Edited { digest, base, .. } = self { write!(f, " {digest:x} {base}") } else { Ok(()) }
+        let Self::Edited { digest, base, base_check, .. } = self else { return Ok(()) };
+        write!(f, " {digest:x} {base}")?;
+        base_check.iter().try_for_each(|check| write!(f, " {check:x}"))
     }
 }
 
@@ -59,8 +70,8 @@ mod tests {
     #[test]
     fn any_garbling_is_refused_or_stands_for_a_value_within_the_limit() {
         let fingerprint = Fingerprint { size_bytes: 1_677_722, checksum: u64::MAX };
-        let edited = CodedValue::Edited { fingerprint, digest: 7, base: Version::default() };
-        for value in [edited, CodedValue::Compressed(fingerprint)] {
+        let edited = |base_check| CodedValue::Edited { fingerprint, digest: 7, base: Version::default(), base_check };
+        for value in [edited(None), edited(Some(9)), CodedValue::Compressed(fingerprint)] {
             let text = value.to_string();
             assert_eq!(CodedValue::parse(value.coding(), &text), Some(value));
             assert_eq!(CodedValue::parse(value.coding(), &text.replacen(' ', "0 ", 1)), None);

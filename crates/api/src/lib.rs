@@ -11,7 +11,7 @@ mod time;
 mod usage;
 
 pub use batch::{BatchApplied, BatchLine};
-pub use coding::{CodedValue, EDITS_CODING, NEEDS_VALUE, VALUE, ZSTD_CODING};
+pub use coding::{CHECKED_EDITS_CODING, CodedValue, EDITS_CODING, NEEDS_VALUE, VALUE, ZSTD_CODING};
 pub use escape::{BadEscape, decode_pairs, decode_text, encode, encode_pairs, unescape};
 pub use rules::{BadPeriod, History, Period, Rule, RuleList};
 pub use span::Span;

@@ -13,7 +13,8 @@ use crate::{
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, header};
 use oncekv_api::{
-    ATTRIBUTES, CONTENT_TYPE, CodedValue, EDITS_CODING, EXPIRES, IDEMPOTENCY_KEY, NEEDS_VALUE, ZSTD_CODING,
+    ATTRIBUTES, CHECKED_EDITS_CODING, CONTENT_TYPE, CodedValue, EDITS_CODING, EXPIRES, IDEMPOTENCY_KEY, NEEDS_VALUE,
+    ZSTD_CODING,
 };
 use oncekv_codec::{Packed, looks_compressible};
 use oncekv_types::{Fingerprint, Value, Version};
@@ -36,6 +37,7 @@ const PLAIN_HEADERS: [&str; 6] = [ATTRIBUTES, CONTENT_TYPE, EXPIRES, IDEMPOTENCY
 /// Which codings the nodes have offered. Those of release 0.6.0 offer none.
 pub(crate) struct Codings {
     takes_edits: AtomicBool,
+    takes_checked_edits: AtomicBool,
     takes_zstd: AtomicBool,
     refusals: AtomicU64,
     began: Instant,
@@ -58,6 +60,7 @@ impl Codings {
         let paused_until_s = if sends_whole_values { u64::MAX } else { 0 }.into();
         Self {
             takes_edits: false.into(),
+            takes_checked_edits: false.into(),
             takes_zstd: false.into(),
             refusals: 0.into(),
             began: Instant::now(),
@@ -67,7 +70,11 @@ impl Codings {
 
     pub fn note_answer(&self, headers: &HeaderMap) {
         let Some(offer) = headers.get(header::ACCEPT_ENCODING).and_then(|text| text.to_str().ok()) else { return };
-        for (is_taken, coding) in [(&self.takes_edits, EDITS_CODING), (&self.takes_zstd, ZSTD_CODING)] {
+        for (is_taken, coding) in [
+            (&self.takes_edits, EDITS_CODING),
+            (&self.takes_checked_edits, CHECKED_EDITS_CODING),
+            (&self.takes_zstd, ZSTD_CODING),
+        ] {
             if is_taken.load(Relaxed) != offer.contains(coding) {
                 is_taken.store(offer.contains(coding), Relaxed);
             }
@@ -114,7 +121,8 @@ impl Transport {
         };
         let keeps = self.bases.is_worth_keeping(size_bytes, is_text);
         let has_work = base.is_some() || keeps || (is_offered && is_text);
-        let work = Work { value, base, compresses: is_offered && is_text, keeps, packs: packs && is_text };
+        let checks = self.codings.takes_checked_edits.load(Relaxed);
+        let work = Work { value, base, checks, compresses: is_offered && is_text, keeps, packs: packs && is_text };
         let (coded, kept) =
             work_on(if has_work { size_bytes } else { 0 }, || Some(work.run())).await.unwrap_or_default();
         call.shorter = coded.map(|coded| {
@@ -155,6 +163,7 @@ impl Transport {
 struct Work {
     value: Bytes,
     base: Option<(Version, Kept)>,
+    checks: bool,
     compresses: bool,
     keeps: bool,
     packs: bool,
@@ -166,7 +175,7 @@ type Coded = (Bytes, CodedValue);
 impl Work {
     /// What to send, and what to keep.
     fn run(self) -> (Option<Coded>, Option<Kept>) {
-        let Self { value, base, compresses, keeps, packs } = self;
+        let Self { value, base, checks, compresses, keeps, packs } = self;
         let (version, old, packed) = match base {
             Some((version, Kept::Plain(old))) => (version, Some(old), None),
             Some((version, Kept::Packed(packed))) => (version, packed.unpack(), Some(packed)),
@@ -175,10 +184,14 @@ impl Work {
         if let Some(patch) = old.as_ref().and_then(|old| oncekv_codec::edits_to_send(old, &value)) {
             let new = Value::new(value.clone());
             let (fingerprint, digest) = (new.fingerprint(), new.digest());
+            let base_check = old
+                .as_deref()
+                .filter(|_| checks)
+                .map(|old| oncekv_types::checksum_after(oncekv_types::checksum(old), &patch));
             let packed =
                 || packed.and_then(|it| it.patched(&patch, fingerprint)).or_else(|| compress(&value).map(pack));
             let kept = packs.then(packed).flatten().map_or_else(|| Kept::copy_of(&value, old), Kept::Packed);
-            return (Some((patch, CodedValue::Edited { fingerprint, digest, base: version })), Some(kept));
+            return (Some((patch, CodedValue::Edited { fingerprint, digest, base: version, base_check })), Some(kept));
         }
         let compressed = compresses.then(|| compress(&value)).flatten();
         let kept = || match compressed.clone().filter(|_| packs) {

@@ -19,6 +19,7 @@ use oncekv_types::{Change, Format, MAX_VALUE_BYTES, Patch, PatchedPut, Write};
 
 pub const VALUE: HeaderName = HeaderName::from_static(oncekv_api::VALUE);
 const BOTH_CODINGS: &str = "oncekv-zstd, oncekv-edits";
+const ALL_CODINGS: &str = "oncekv-zstd, oncekv-edits, oncekv-checked-edits";
 
 impl Api {
     /// For a node that keeps some values from being compressed, since their sizes on the wire would tell of them too.
@@ -29,7 +30,11 @@ impl Api {
     /// Says which codings this caller's puts may have, as RFC 7694 has it.
     pub(crate) fn offer_codings(&self, call: &Call, reply: &mut Reply) {
         if self.refuses_codings.get().is_none() && self.gate.is_active(Format::SEVENTH) == Ok(true) {
-            let codings = if call.grant.require(Role::ReadOnly).is_ok() { BOTH_CODINGS } else { ZSTD_CODING };
+            let codings = match call.grant.require(Role::ReadOnly) {
+                Ok(()) if self.gate.is_active(Format::EIGHTH) == Ok(true) => ALL_CODINGS,
+                Ok(()) => BOTH_CODINGS,
+                Err(_) => ZSTD_CODING,
+            };
             reply.headers_mut().insert(header::ACCEPT_ENCODING, HeaderValue::from_static(codings));
         }
     }
@@ -56,10 +61,10 @@ impl Api {
                 let value = value.ok_or_else(|| Failure::bad("bad_body", "the body doesn't expand to the value"))?;
                 (Change::Put { value, attributes, modified_unix_ms: None, guard: None }, Some(reservation))
             }
-            CodedValue::Edited { fingerprint, digest, base } => {
+            CodedValue::Edited { fingerprint, digest, base, base_check } => {
                 let patch = work_on(body.len(), || Patch::new(body, Vec::new())).await;
                 let patch = patch.map_err(|error| Failure::bad("bad_edits", error))?;
-                let put = Some(PatchedPut { base, attributes, fingerprint, digest }.into());
+                let put = Some(PatchedPut { base, attributes, fingerprint, digest, base_check }.into());
                 (Change::Patch(Patch { put, ..patch }), None)
             }
         };
@@ -76,8 +81,8 @@ fn coded_value(headers: &HeaderMap) -> Result<CodedValue, Failure> {
     }
     let mut codings = headers.get_all(header::CONTENT_ENCODING).iter();
     let coding = codings.next().filter(|_| codings.next().is_none()).and_then(|coding| coding.to_str().ok());
-    let message = "Oncekv-Value is `SIZE CHECKSUM` with Content-Encoding oncekv-zstd, and `SIZE CHECKSUM DIGEST BASE` with \
-                   oncekv-edits; SIZE is at most 16 MiB";
+    let message = "Oncekv-Value is `SIZE CHECKSUM` with Content-Encoding oncekv-zstd, `SIZE CHECKSUM DIGEST BASE` with \
+                   oncekv-edits, and that and `BASE_CHECK` with oncekv-checked-edits; SIZE is at most 16 MiB";
     let value =
         coding.zip(text(headers, oncekv_api::VALUE)?).and_then(|(coding, text)| CodedValue::parse(coding, text));
     value.ok_or_else(|| Failure::bad("bad_header", message))

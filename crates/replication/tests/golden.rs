@@ -159,7 +159,13 @@ fn an_entry_with_a_later_field_or_command_is_refused() {
 
 #[test]
 fn edits() {
-    let extension = |dropped| Extension { patch: "end 0 0\n".into(), fingerprint: FINGERPRINT, unix_ms: 1, dropped };
+    let extension = |dropped| Extension {
+        patch: "end 0 0\n".into(),
+        fingerprint: FINGERPRINT,
+        unix_ms: 1,
+        dropped,
+        claimed_checksum: None,
+    };
     let edit = EditCommand { body: FINGERPRINT, from: Some(UNIQUE), effect: Effect::Put };
     let mut golden = Golden::default();
     golden.record(WriteCommand {

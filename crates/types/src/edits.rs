@@ -142,11 +142,14 @@ pub struct PatchedPut {
     pub base: Version,
     #[n(1)]
     pub attributes: Attributes,
-    /// The new value's, on its client's word. So this and the digest go into its receipt, and never into an item.
+    /// The new value's, on its client's word. So this and the digest go into its receipt, and are never given out.
     #[n(2)]
     pub fingerprint: Fingerprint,
     #[n(3)]
     pub digest: u64,
+    /// Format 8. The checksum of the client's copy of the base, followed by the patch.
+    #[n(4)]
+    pub base_check: Option<u64>,
 }
 
 impl Patch {
@@ -223,6 +226,9 @@ pub struct Tail {
     /// Format 7. That of the item's value, if a copy has made the tail from that.
     #[n(3)]
     pub checksum: Option<u64>,
+    /// Format 8. The same on a client's word, if its put has made the last patch. It serves only to check the next such put's base.
+    #[n(4)]
+    pub claimed_checksum: Option<u64>,
 }
 
 /// A patch that goes into an item's tail, and all else that it changes there.
@@ -239,6 +245,9 @@ pub struct Extension {
     /// The names of attributes that go.
     #[cbor(n(3), default, skip_if = "Vec::is_empty")]
     pub dropped: Vec<String>,
+    /// Format 8. See [`Tail::claimed_checksum`].
+    #[n(4)]
+    pub claimed_checksum: Option<u64>,
 }
 
 impl Item {
@@ -256,11 +265,18 @@ impl Item {
         self.tail.as_ref().map_or(Some(self.fingerprint.checksum), |tail| tail.checksum)
     }
 
+    /// Whether it shows, without reading the value, that the put's client has made the patch from this item's very bytes.
+    pub fn is_base_of(&self, put: &PatchedPut, patch: &[u8]) -> bool {
+        let checksum = self.checksum().or_else(|| self.tail.as_ref()?.claimed_checksum);
+        let base = checksum.map(|checksum| Fingerprint { checksum, ..self.fingerprint });
+        base.is_some_and(|base| put.base_check == Some(base.after_append(patch).checksum))
+    }
+
     /// For a patch that leaves the value with this size.
     pub fn extension(&self, patch: Bytes, size_bytes: u32, unix_ms: u64) -> Extension {
         let checksum = self.checksum_with(&patch);
         let dropped = self.attributes.keys().filter(|name| is_derived(name)).map(Into::into).collect();
-        Extension { patch, fingerprint: Fingerprint { size_bytes, checksum }, unix_ms, dropped }
+        Extension { patch, fingerprint: Fingerprint { size_bytes, checksum }, unix_ms, dropped, claimed_checksum: None }
     }
 
     /// Whether the extension was made for the item as it is stored. Its version doesn't tell: a purge's rewrite keeps
@@ -282,8 +298,13 @@ impl Item {
     /// It has the same blobs.
     pub fn extended(&self, version: Version, extension: &Extension) -> Self {
         let patches = Patches::after(self.tail.as_ref().map(|tail| &tail.patches), &extension.patch);
-        let tail =
-            Tail { version: self.formed_version(), fingerprint: self.formed_fingerprint(), patches, checksum: None };
+        let tail = Tail {
+            version: self.formed_version(),
+            fingerprint: self.formed_fingerprint(),
+            patches,
+            checksum: None,
+            claimed_checksum: extension.claimed_checksum,
+        };
         let mut attributes = self.attributes.clone();
         if !extension.dropped.is_empty() {
             attributes.retain(|name, _| !extension.dropped.iter().any(|dropped| dropped == name));

@@ -201,6 +201,8 @@ fn a_bad_form_changes_nothing_and_edits_need_the_right_to_read() {
         (admin, (edits, edited(size, &oncekv_types::Version::default().to_string())), patch, 409),
         (admin, (edits, edited(size, base)), b"50000 0 1\nx", 409),
         (admin, (edits, edited(size, base)), &long_patch, 409),
+        (admin, (edits, edited(size, base)), b"0 0 1\ny", 409),
+        (admin, ("oncekv-checked-edits", format!("{} 0", edited(size, base))), b"0 0 1\ny", 409),
         (admin, (edits, edited(size, base)), b"0 0 2\nx", 400),
         (admin, (edits, about(size)), patch, 400),
         (admin, (edits, String::new()), patch, 400),

@@ -2,14 +2,15 @@
 
 use super::{Change, Client, Exchange, LARGE_BYTES};
 use oncekv_history::Outcome;
-use oncekv_types::{checksum, hash_bytes, patch_between};
+use oncekv_types::{checksum, checksum_after, hash_bytes, patch_between};
 use std::sync::atomic::Ordering::Relaxed;
 use ureq::http::request::Builder;
 
 impl Client {
     pub(super) fn note_codings(&self, sent: &Exchange) {
-        let is_offered = sent.reply.as_ref().is_ok_and(|reply| reply.header("accept-encoding").is_some());
-        self.has_codings.fetch_or(is_offered, Relaxed);
+        let offer = sent.reply.as_ref().ok().and_then(|reply| reply.header("accept-encoding"));
+        self.has_codings.fetch_or(offer.is_some(), Relaxed);
+        self.has_base_checks.fetch_or(offer.is_some_and(|it| it.contains("oncekv-checked-edits")), Relaxed);
     }
 
     /// `None` if the change is yet to be sent as it is. So the attempts at one put differ in their form.
@@ -22,7 +23,13 @@ impl Client {
         let (coding, about, body) = match &change.base {
             Some(base) => {
                 let about = format!("{about} {:x} {}", hash_bytes(0, value), base.version);
-                ("oncekv-edits", about, patch_between(&base.bytes, value))
+                let patch = patch_between(&base.bytes, value);
+                if self.has_base_checks.load(Relaxed) && rand::random_bool(0.75) {
+                    let check = checksum_after(checksum(&base.bytes), &patch);
+                    ("oncekv-checked-edits", format!("{about} {check:x}"), patch)
+                } else {
+                    ("oncekv-edits", about, patch)
+                }
             }
             None => ("oncekv-zstd", about, oncekv_codec::compress_to_send(value)?.into()),
         };

@@ -216,6 +216,8 @@ pub struct Client {
     agent: Agent,
     /// Some node has said that puts may come compressed, or as edits.
     has_codings: Arc<AtomicBool>,
+    /// And that edits may come with a check of their base.
+    has_base_checks: Arc<AtomicBool>,
     shared: Option<Arc<Shared>>,
 }
 
@@ -231,6 +233,7 @@ impl Client {
             patience: PATIENCE,
             agent,
             has_codings: Arc::default(),
+            has_base_checks: Arc::default(),
             shared: None,
         }
     }

@@ -9,6 +9,7 @@
 //!
 //! A [put that comes as a patch](PatchedPut) goes the same way. But its client has the value, so whatever would refuse or
 //! delay an edit has it send that instead. Such a refusal decides nothing, and so needs no entry.
+//! Such a put joins a tail unread only if checksums show that its client had the right base. Any other is made and compared first.
 
 use super::{admission::Ready, encoder::Encoder};
 use crate::{
@@ -24,8 +25,8 @@ use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{Action, EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
 use oncekv_types::{
-    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, RangeId, Value,
-    Versions, is_derived,
+    Claim, Error, Form, Format, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, RangeId,
+    Value, Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -125,7 +126,7 @@ impl Editor {
         let joins_tail = put.is_none_or(|put| kept().eq(put.attributes.iter()))
             && self.fits_tail(draft.key, item, &asked.patch, size_bytes, has_more)
             && self.may_extend(asked.write.range, Some(record)).await;
-        if !joins_tail || !claims.is_empty() {
+        if !joins_tail || !claims.is_empty() || put.is_some_and(|put| !item.is_base_of(put, edits.bytes())) {
             draft.is_closed = true;
             // The blobs, a delta's base, and the value as they give it, as the patches make it, and as it is moved about.
             let formed_bytes = u64::from(item.formed_fingerprint().size_bytes);
@@ -137,10 +138,10 @@ impl Editor {
             let Some(value) = Box::pin(self.new_value(draft.key, item, &asked.patch)).await? else {
                 return Ok(Effect::Refuse(Misfit::WrongDigest));
             };
+            if put.is_some_and(|put| put.fingerprint != value.0.fingerprint()) {
+                return Err(Error::NeedsValue.into());
+            }
             if !joins_tail {
-                if put.is_some_and(|put| put.fingerprint != value.0.fingerprint()) {
-                    return Err(Error::NeedsValue.into());
-                }
                 let (mut stored, blob) = Box::pin(self.fold(draft.key, item, &asked.write, value)).await?;
                 put.iter().for_each(|put| stored.attributes = put.attributes.clone());
                 (*folded, asked.write.blob) = (Some(stored), Some(blob));
@@ -148,7 +149,9 @@ impl Editor {
             }
         }
         // It is dated as it applies.
-        let extension = item.extension(edits.bytes().clone(), size_bytes as u32, 0);
+        let mut extension = item.extension(edits.bytes().clone(), size_bytes as u32, 0);
+        let may_claim = |_: &_| self.cx.env(|env| env.formats.active()) >= Format::EIGHTH;
+        extension.claimed_checksum = put.filter(may_claim).map(|put| put.fingerprint.checksum);
         // A put may be a repeat, on which nothing must build.
         if has_more && put.is_none() {
             let item = item.extended(asked.write.version, &extension);

@@ -224,7 +224,6 @@ fn an_edit_that_removes_all_that_did_not_compress_keeps_no_blob_of_it() {
     });
 }
 
-/// It would join the tail, for which nobody reads the value. So only the version tells the two bases apart.
 #[test]
 fn a_save_as_edits_is_not_applied_to_a_later_value_of_its_base_s_size() {
     tell(Shape::default(), |cluster| {
@@ -235,5 +234,45 @@ fn a_save_as_edits_is_not_applied_to_a_later_value_of_its_base_s_size() {
         let (save, _) = cluster.save_as_patch("k", (base.version, &base.text), Some(attributes), 100);
         assert_eq!(cluster.call(leader, Request::Write(save)), Err(Error::NeedsValue));
         assert_eq!(read(cluster, leader).1, later.text);
+    });
+}
+
+#[test]
+fn a_save_as_edits_to_a_wrong_copy_of_its_base_is_refused() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        let mut draft = Draft::put(cluster, leader, 40_000);
+        cluster.sleep(secs(1));
+        // The base is a blob, and then a tail.
+        for _ in 0..2 {
+            let attributes = Some(read(cluster, leader).0.attributes);
+            let wrong = Vec::from_iter(draft.text.iter().map(|byte| byte ^ 1));
+            let (save, _) = cluster.save_as_patch("k", (draft.version, &wrong), attributes.clone(), 100);
+            assert_eq!(cluster.call(leader, Request::Write(save)), Err(Error::NeedsValue));
+
+            let (save, text) = cluster.save_as_patch("k", (draft.version, &draft.text), attributes, 100);
+            draft = Draft { version: version(cluster.call(leader, Request::Write(save))), text };
+            let (item, text) = read(cluster, leader);
+            assert!(item.tail.is_some() && text == draft.text);
+        }
+    });
+}
+
+/// Had the leader read the value, it would have met the damage, and asked for the whole save.
+#[test]
+fn saves_as_edits_to_the_right_base_join_a_tail_unread() {
+    let mut shape = uncached();
+    shape.settings.base_cache_bytes = 0;
+    tell(shape, |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        let mut draft = Draft::put(cluster, leader, 40_000);
+        cluster.sleep(secs(1));
+        let attributes = Some(read(cluster, follower).0.attributes);
+        draft.spoil(cluster, leader);
+        for _ in 0..3 {
+            let (save, text) = cluster.save_as_patch("k", (draft.version, &draft.text), attributes.clone(), 100);
+            draft = Draft { version: version(cluster.call(leader, Request::Write(save))), text };
+        }
+        assert_eq!(read(cluster, follower).1, draft.text);
     });
 }

@@ -420,7 +420,13 @@ fn a_report_of_a_table_that_names_processes() {
 
 #[test]
 fn edits() {
-    let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"end 0 0\n\n"[..].into(), checksum: None };
+    let tail = Tail {
+        version: UNIQUE,
+        fingerprint: FINGERPRINT,
+        patches: b"end 0 0\n\n"[..].into(),
+        checksum: None,
+        claimed_checksum: None,
+    };
     let mut golden = Golden::default();
     golden.record(Item { tail: Some(tail.into()), ..item() });
     golden.variants([Misfit::Absent, Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest, Misfit::InPieces]);
@@ -495,8 +501,31 @@ fn a_token_s_permit_keeps_its_bytes() {
 
 #[test]
 fn patched_put() {
-    let put = oncekv_types::PatchedPut { base: UNIQUE, attributes: attributes(), fingerprint: FINGERPRINT, digest: 5 };
+    let put = oncekv_types::PatchedPut {
+        base: UNIQUE,
+        attributes: attributes(),
+        fingerprint: FINGERPRINT,
+        digest: 5,
+        base_check: None,
+    };
     let mut golden = Golden::default();
     golden.record(Patch { put: Some(put.into()), ..Patch::new("1 2 3\nabc".into(), Vec::new()).unwrap() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn checked_edits() {
+    let (fingerprint, base_check) = (FINGERPRINT, Some(6));
+    let extension =
+        oncekv_types::Extension { claimed_checksum: Some(7), ..item().extension("1 2 3\nabc".into(), 4, 0) };
+    let mut golden = Golden::default();
+    golden.record(oncekv_types::PatchedPut {
+        base: UNIQUE,
+        attributes: attributes(),
+        fingerprint,
+        digest: 5,
+        base_check,
+    });
+    golden.record(item().extended(UNIQUE, &extension)).record(extension);
     insta::assert_snapshot!(golden);
 }

@@ -45,7 +45,13 @@ fn staged_rows() {
         Key::user(&"k".repeat(MAX_KEY_BYTES - 2)).unwrap().padded_staged_row().raw()[MAX_KEY_BYTES - 2..].to_vec(),
     );
     let (order, staged) = (Some(Stamp(1)), Some(Staging { round: 2, is_removal: true }));
-    let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"\n"[..].into(), checksum: Some(3) };
+    let tail = Tail {
+        version: UNIQUE,
+        fingerprint: FINGERPRINT,
+        patches: b"\n"[..].into(),
+        checksum: Some(3),
+        claimed_checksum: None,
+    };
     let versioning = Some(VersionInfo { order, staged, ..VersionInfo::default() }.into());
     golden.record(Item { tail: Some(tail.into()), versioning, ..item() });
     let row_horizons =

@@ -354,7 +354,7 @@ pub const BUGS: [Bug; 92] = [
     },
     Bug {
         name: "patch-a-put-onto-any-base",
-        edit: ("crates/node/src/writes/editor.rs", "record.item.version == put.base", "true"),
+        edit: ("crates/node/src/writes/editor.rs", "!item.is_base_of(put, edits.bytes())", "put.digest == 0"),
     },
     Bug {
         name: "patched-put-keeps-attributes",
