@@ -40,13 +40,34 @@ The trial that led here took 0.18, as plain puts of 2 KB with no check, no gets 
 |---|---|---|
 | What is stored? | The patch joins the key's [tail](edits.md), unread. It is folded if the tail is full, or the attributes change | Rebuilding each value on the leader: a whole save's cost, less its network |
 | What if the base is stale? | The leader refuses at once, with no entry, and the client sends the value | A condition, which would leave a receipt that refuses the value too |
-| How does it apply once? | Every form has the same idempotency key, and leaves the put's receipt. The client states the value's checksum and digest for that. They never reach an item, so a false one hurts only its own repeats | A new key for the value: after a lost answer, the resend finds its base stale because it has applied |
+| How does it apply once? | Every form has the same idempotency key, and leaves the put's receipt. The client states the value's checksum and digest for that. They are never given out, so a false one hurts only its own repeats | A new key for the value: after a lost answer, the resend finds its base stale because it has applied |
 | What if the leader's copy is damaged, slow or on a drive that is away? | The same refusal. A put heals such a key, so it must not wait for it | Fetching from a peer, as for a `PATCH` |
 | A key that may write but not read? | It is offered only compression, and edits get 403. Whether they fit would tell the value's size, and a fold's check its checksum | |
 | How does a client know that it may? | `Accept-Encoding` on routes and on plain puts, once format 7 is active | Trying it: a server that ignored the coding would store the patch as the value |
 | What is checked of a compressed value? | It is expanded into memory of its stated size, from the budget, and must have its checksum and just the frames and table that a node makes | Any Zstandard stream: a ranged get could then give other bytes than a whole one |
 
-A tail has no checksum of its value. The client's can't be checked without the value, so it can't stand in, and S3 [works it out when asked](bugs/s3-gives-no-checksum-of-a-save-sent-as-edits.md).
+A tail has no sure checksum of its value. The client's can't be checked without the value, so it can't stand in, and S3 [works it out when asked](bugs/s3-gives-no-checksum-of-a-save-sent-as-edits.md).
+
+## Checking the base
+
+At first the leader knew a base only by its version and size, so [a client with a wrong copy stored a value that nobody wrote](bugs/edits-to-a-wrong-base-are-stored.md).
+
+| Option | Verdict |
+|---|---|
+| Make each value, and compare its checksum | Kept for clients that send no check, and for a check that doesn't fit. Alone, it has a leader read each base that is not in its cache |
+| Send a CRC for each stretch between the edits, and combine those into both values' | Not built. It would also catch a wrong claim, which harms only the claimant. It needs the base's checksum just the same |
+| Remember recent saves' checksums in the leader's memory | Not built. It needs no format, but after a failover each open draft would be read at once |
+| **Send the base's checksum, and keep the claimed one in the tail** | Kept. It takes 9 bytes in the entry and in the row. The checksum goes on over the edits, so it covers those too |
+
+`autosave` ran at 1,000 operations a second, with 2,000 drafts in memory, for 12 s. Three nodes and the client shared three cores of a busy machine, in the debug build.
+
+| | The nodes' µs a save, in three runs | Bytes sent |
+|---|---|---|
+| Unchecked | 521, 552, 639 | 2,820 to 2,860 |
+| Checked by the base's checksum | 567, 594, 636 | 2,850 to 2,890 |
+| Checked by making the value, for a client of 0.7.0 | 580, 603, 666 | 2,770 to 2,810 |
+
+The runs differ by more than the rows do, so they show only that no check costs over about a fifth. What the last row costs on a slow disk has not been measured.
 
 ## The client's cache
 
