@@ -65,6 +65,7 @@ impl Core {
         let orphans = Arc::new(Orphans::new(cx.clone(), services.repair.clone()));
         cx.spawn(recovery::ask_about_leaderless_forever(cx.clone()));
         cx.spawn(recovery::rejoin_forever(cx.clone(), long_from));
+        cx.spawn(recovery::stops::resume_stopped_forever(cx.clone()));
         cx.spawn(recovery::judges::hear_all_nodes(cx.clone()));
         cx.spawn(recovery::sole::ask_all_nodes_forever(cx.clone()));
         cx.spawn(services.reports.clone().report_forever());

@@ -110,6 +110,9 @@ pub struct SavedReplica {
     pub stored_bytes: i64,
     #[n(7)]
     pub internal_keys: i64,
+    /// Format 8. The node that has stopped it for a forced recovery.
+    #[n(8)]
+    pub stopped_by: Option<NodeId>,
     /// Only a stopping node saves it, and the next start takes it out again.
     #[n(20)]
     pub log_end: Option<Box<LogEnd>>,
@@ -475,6 +478,7 @@ mod tests {
         let mut golden = Golden::default();
         golden.record(SavedPeer { info: node_info(), epoch: Epoch(1) }).record(ReplicaId(2));
         golden.record(SavedReplica {
+            stopped_by: None,
             log_end: None,
             id: ReplicaId(1),
             state,

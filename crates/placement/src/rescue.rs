@@ -1,6 +1,6 @@
 //! The steps by which `oncekv recover` finds the ranges that can't serve, and the copy to keep of each.
 //!
-//! It changes nothing. The caller carries its requests to any one node, so the command and the simulator share it.
+//! A [`plan`] changes nothing. The caller carries its requests to any one node, so the command and the simulator share it.
 
 use crate::{
     keepers::Keepers,
@@ -14,6 +14,9 @@ use std::{collections::BTreeSet, time::Duration};
 pub const LONG_ABSENCE: Duration = Duration::from_secs(60);
 /// The lost nodes must stay stopped for this long before a plan is carried out. The margin is for clocks' rates.
 pub const WAIT: Duration = LONG_ABSENCE.saturating_add(Duration::from_secs(5));
+
+/// Each probe of a range that still waits takes some seconds.
+const PROBES_AFTER_A_VOUCH: usize = 3;
 
 pub use oncekv_types::{LEAP, era};
 
@@ -32,6 +35,8 @@ pub struct Rescue {
     pub unapplied: Vec<Span>,
     /// Whether only stand-ins are left of it, so that the keys whose values they lack will be removed.
     pub lacks_values: bool,
+    /// Whether a majority of its voters is left, which may only be waiting for a lost node. See [`vouch`].
+    pub has_majority: bool,
     /// The nodes that answered.
     survivors: Vec<NodeId>,
     must_apply_log: bool,
@@ -131,10 +136,33 @@ pub async fn plan<E: From<String>>(
         let lacks_values = holder.is_some_and(Survivor::stands_in) && !found.iter().any(has_values);
         let kept = best.filter(|_| !lacks_values).map(|it| it.state.tally);
         let must_apply_log = best.is_some_and(|it| it.state.must_apply_log == Some(true));
-        Rescue { node, kept, merged, unapplied, lacks_values, range, survivors: survivors.clone(), must_apply_log }
+        let has_replica = |node| found.iter().any(|it| it.node == node && it.state.range.id == range.id);
+        let has_majority = !unreachable.is_empty() && !range.members.is_empty() && range.has_quorum(has_replica);
+        let survivors = survivors.clone();
+        Rescue { node, kept, merged, unapplied, lacks_values, has_majority, range, survivors, must_apply_log }
     };
     let rescues = stuck.into_iter().map(rescue).collect();
     Ok(Plan { rescues, unreachable, partial, too_few, written_off, with_away_drives, with_lost_drives })
+}
+
+/// The first step of carrying a plan out, after the [`WAIT`]. Whoever goes ahead has vouched for all that `oncekv node vouch` asks.
+/// So the ranges that only wait for the lost nodes go on with all their replicas. Returns the rescues that are still needed.
+pub async fn vouch<E: From<String>>(
+    mut ask: impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
+    mut rescues: Vec<Rescue>,
+    unreachable: &[String],
+) -> Result<Vec<Rescue>, E> {
+    let Some(first) = rescues.iter().find(|rescue| rescue.has_majority) else { return Ok(rescues) };
+    let absent = Vec::from_iter(unreachable.iter().map(|name| NodeId::of(name)));
+    let vouch = |&node| Request::Vouch { node, absent: absent.clone(), has_waited: Some(true) };
+    // Forcing refuses to go on without a survivor that fails here.
+    ask(first.survivors.iter().map(vouch).collect()).await?;
+    for _ in 0..PROBES_AFTER_A_VOUCH {
+        let waiting = rescues.iter().filter(|rescue| rescue.has_majority).map(|rescue| rescue.range.clone());
+        let stuck = find_stuck(&mut ask, waiting.collect()).await?;
+        rescues.retain(|rescue| !rescue.has_majority || stuck.contains(&rescue.range));
+    }
+    Ok(rescues)
 }
 
 async fn ask_for_routes<E: From<String>>(

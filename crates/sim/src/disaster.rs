@@ -8,7 +8,7 @@
 use crate::{Cluster, Cut, Load, Media, Trouble, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
 use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
-use oncekv_service::Request;
+use oncekv_service::{Answer, Request};
 use oncekv_types::{
     Change, Descriptor, Error, Key, NodeId, Space, Span, Write, recovered_rules_key, unconfirmed_rules_key,
 };
@@ -306,7 +306,7 @@ impl Cluster {
     fn recover(&mut self, recovery: &mut Recovery, crashes: Crashes) -> Result<(), String> {
         let via = self.any_node();
         let plan = self.plan_recovery(via)?;
-        if let Some(too_few) = plan.too_few.filter(|_| !plan.rescues.is_empty()) {
+        if let Some(too_few) = plan.too_few.as_ref().filter(|_| !plan.rescues.is_empty()) {
             self.coverage.hit("operator: too few nodes are left to recover");
             for name in too_few.lost.iter().take(too_few.to_replace) {
                 let node = self.number(NodeId::of(name));
@@ -317,14 +317,15 @@ impl Cluster {
             return Err(format!("{too_few:?}"));
         }
         // This operator gives no drive up.
-        let lacking = [plan.with_away_drives, plan.with_lost_drives].concat();
+        let lacking = [&plan.with_away_drives[..], &plan.with_lost_drives].concat();
         if !lacking.is_empty() && !plan.rescues.is_empty() {
             self.coverage.hit("operator: a recovery waits for a drive");
             return Err(format!("{lacking:?} lack drives"));
         }
-        recovery.named.extend(plan.rescues.iter().flat_map(|it| it.unapplied.clone()));
-        self.apply_logs(&plan.rescues)?;
-        for rescue in plan.rescues {
+        let rescues = self.vouch_for_recovery(via, plan)?;
+        recovery.named.extend(rescues.iter().flat_map(|it| it.unapplied.clone()));
+        self.apply_logs(&rescues)?;
+        for rescue in rescues {
             let (node, kept) = (self.number(NodeId::of(&rescue.node)), rescue.kept.is_some());
             tracing::info!("force {rescue:?}");
             let is_repeat = recovery.has_made(&rescue.range);
@@ -378,11 +379,22 @@ impl Cluster {
     }
 
     pub fn plan_recovery(&mut self, via: usize) -> Result<Plan, String> {
-        let ask = async |requests: Vec<Request>| {
+        rescue::plan(self.asker(via)).now_or_never().expect("the cluster runs while it is asked")
+    }
+
+    /// What `oncekv recover` does first. Returns the rescues that are still needed.
+    pub fn vouch_for_recovery(&mut self, via: usize, plan: Plan) -> Result<Vec<Rescue>, String> {
+        let (planned, left) = (plan.rescues.len(), rescue::vouch(self.asker(via), plan.rescues, &plan.unreachable));
+        let left = left.now_or_never().expect("the cluster runs while it is asked")?;
+        self.coverage.add("operator: a vouch spares a range its recovery", (planned - left.len()) as u64);
+        Ok(left)
+    }
+
+    fn asker(&mut self, via: usize) -> impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, String> {
+        async move |requests: Vec<Request>| {
             let calls: Vec<_> = requests.into_iter().map(|request| self.submit(via, request)).collect();
-            Ok::<_, String>(calls.into_iter().map(|call| self.wait(call)).collect())
-        };
-        rescue::plan(ask).now_or_never().expect("the cluster runs while it is asked")
+            Ok(calls.into_iter().map(|call| self.wait(call)).collect())
+        }
     }
 
     /// Checks what is left against the losses that were announced, and has the record go on from there.

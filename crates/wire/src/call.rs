@@ -321,6 +321,12 @@ pub enum Op {
         #[n(1)]
         first: oncekv_types::MoveName,
     },
+    /// `Stopped`, once the callee's replica takes no more part, even after a restart. The caller is about to force the range. Format 8.
+    #[n(180)]
+    StopReplica(#[n(0)] RangeId),
+    /// `Client(Done)` if the callee, which has stopped this replica, is not forcing its range, and has not done so. Format 8.
+    #[n(181)]
+    MayResume(#[n(0)] Box<Descriptor>),
 }
 
 impl Op {
@@ -551,6 +557,9 @@ pub enum Reply {
         #[n(1)]
         next: oncekv_types::MoveName,
     },
+    /// Format 8. The end of its log, if it is complete.
+    #[n(180)]
+    Stopped(#[n(0)] Position),
     /// Format 6.
     #[n(23)]
     Serial(#[n(0)] u64),

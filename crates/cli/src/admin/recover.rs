@@ -34,11 +34,7 @@ pub struct Options {
 #[derive(Serialize)]
 struct Step {
     #[serde(skip)]
-    preparation: Option<Request>,
-    #[serde(skip)]
-    request: Request,
-    #[serde(skip)]
-    has_access_keys: bool,
+    rescue: Rescue,
     keys: String,
     node: String,
     /// `None` if no complete copy is left.
@@ -48,6 +44,9 @@ struct Step {
     /// Whether only stand-ins are left.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     lacks_values: bool,
+    /// Whether it may only be waiting for a lost node. It is then forced only if a vouch doesn't end that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_majority: bool,
     /// Whether none of the range's members is left.
     orphaned: bool,
 }
@@ -99,12 +98,19 @@ impl Options {
             rescue::WAIT.as_secs()
         ));
         cut_off::wait_while_stopped(cluster, &plan.unreachable, rescue::WAIT).await?;
-        let plan = Plan::make(cluster).await?;
+        let mut plan = Plan::make(cluster).await?;
         ensure!(code == plan.code(), "the cluster has changed meanwhile; preview `oncekv recover` again");
+        let planned = Vec::from_iter(plan.steps.drain(..).map(|step| step.rescue));
+        let (count, left) = (planned.len(), rescue::vouch(asker(cluster), planned, &plan.unreachable).await);
+        plan.set_steps(left.map_err(anyhow::Error::msg)?);
+        let spared = (count - plan.steps.len()) as u64;
+        if spared > 0 {
+            warn(format_args!("{} only waited for the lost nodes, and lost nothing", counted(spared, "range")));
+        }
         plan.keys_to_check().for_each(warn);
         let (mut setbacks, mut more_in_logs) = (Vec::new(), BTreeMap::<_, u64>::new());
-        let preparations = plan.steps.iter().filter_map(|step| Some((step, step.preparation.clone()?)));
-        for (step, request) in preparations.chain(plan.steps.iter().map(|step| (step, step.request.clone()))) {
+        let preparations = plan.steps.iter().filter_map(|step| Some((step, step.rescue.preparation()?)));
+        for (step, request) in preparations.chain(plan.steps.iter().map(|step| (step, step.rescue.request()))) {
             let advice = || format!("{}; make sure that the other nodes are up, and preview again", step.keys);
             let Response::Setbacks(Setbacks { keys, more }) = cluster.maintain(request).await.with_context(advice)?
             else {
@@ -129,7 +135,7 @@ impl Options {
         let broken = broken_large_values(cluster).await;
         let recovered = counted(plan.steps.len() as u64, "range");
         cluster.report(
-            json!({ "recovered": plan, "unapplied": plan.unapplied, "setbacks": setbacks, "more_setbacks_in_logs": more_in_logs, "broken_large_values": broken }),
+            json!({ "recovered": plan, "only_waited": spared, "unapplied": plan.unapplied, "setbacks": setbacks, "more_setbacks_in_logs": more_in_logs, "broken_large_values": broken }),
             format_args!("Recovered {recovered}, each with one replica for now"),
         )?;
         if !cluster.json {
@@ -142,7 +148,7 @@ impl Options {
 
 impl Plan {
     async fn make(cluster: &Cluster) -> Result<Self> {
-        let plan = rescue::plan(async |requests| ask(cluster, requests).await).await.map_err(anyhow::Error::msg)?;
+        let plan = rescue::plan(asker(cluster)).await.map_err(anyhow::Error::msg)?;
         if !plan.rescues.is_empty() {
             ensure!(
                 plan.written_off.is_empty(),
@@ -166,32 +172,28 @@ impl Plan {
                 lost.join(", ")
             );
         }
-        let step = |rescue: Rescue| {
-            let keys = match rescue.range.id {
+        let rescue::Plan { unreachable, partial, with_lost_drives, rescues, .. } = plan;
+        let mut plan = Self { unreachable, partial, with_lost_drives, steps: Vec::new(), unapplied: Vec::new() };
+        plan.set_steps(rescues);
+        Ok(plan)
+    }
+
+    fn set_steps(&mut self, rescues: Vec<Rescue>) {
+        let step = |rescue: Rescue| Step {
+            keys: match rescue.range.id {
                 RangeId::SYSTEM => "the lists of nodes, access keys and buckets".into(),
                 _ => describe(&rescue.range.span),
-            };
-            Step {
-                preparation: rescue.preparation(),
-                request: rescue.request(),
-                has_access_keys: rescue.range.id == RangeId::SYSTEM,
-                orphaned: !rescue.stays_with_a_member(),
-                keys,
-                node: rescue.node,
-                kept: rescue.kept,
-                merged: rescue.merged,
-                lacks_values: rescue.lacks_values,
-            }
+            },
+            node: rescue.node.clone(),
+            kept: rescue.kept,
+            merged: rescue.merged,
+            lacks_values: rescue.lacks_values,
+            has_majority: rescue.has_majority,
+            orphaned: !rescue.stays_with_a_member(),
+            rescue,
         };
-        let unapplied = plan.rescues.iter().flat_map(|rescue| &rescue.unapplied).map(Unapplied::of).collect();
-        let steps = plan.rescues.into_iter().map(step).collect();
-        Ok(Self {
-            unreachable: plan.unreachable,
-            steps,
-            partial: plan.partial,
-            with_lost_drives: plan.with_lost_drives,
-            unapplied,
-        })
+        self.unapplied = rescues.iter().flat_map(|rescue| &rescue.unapplied).map(Unapplied::of).collect();
+        self.steps = rescues.into_iter().map(step).collect();
     }
 
     fn keys_to_check(&self) -> impl Iterator<Item = String> {
@@ -220,6 +222,13 @@ impl Plan {
             None if *merged => format!("  {keys}: no copy is complete; merge what its members have on {node}"),
             None => format!("  {keys}: NO COPY IS LEFT; begin on {node}, with any stray keys that nodes still have"),
         }));
+        let with_majority = self.steps.iter().filter(|step| step.has_majority).count();
+        if with_majority > 0 {
+            lines.push(format!(
+                "A majority is left of {with_majority} of these. Each that only waits for a lost node goes on with all its \
+                 replicas instead, as after `oncekv node vouch`. So you also vouch that no node runs on an old copy of its disk."
+            ));
+        }
         lines.push(
             "Acknowledged writes that a kept copy lacks will be lost for good, and deleted keys may return.".into(),
         );
@@ -228,7 +237,7 @@ impl Plan {
             "Keys of other ranges may lose their large values, whose pieces lie anywhere. They are named afterwards."
                 .into(),
         );
-        if self.steps.iter().any(|step| step.has_access_keys) {
+        if self.steps.iter().any(|step| step.rescue.range.id == RangeId::SYSTEM) {
             lines.push("An access key that was revoked may work again. Check `oncekv key list` afterwards.".into());
             lines.push(
                 "Changes of rules, versioning and lifecycles may be undone. Check them afterwards: nothing expires by them \
@@ -306,12 +315,14 @@ fn explain(setback: Setback) -> &'static str {
 }
 
 /// Only the two errors that say something of a range or a node are answers. Any other ends the command.
-async fn ask(cluster: &Cluster, requests: Vec<Request>) -> Result<Vec<Answer>, String> {
-    let answers = stream::iter(requests).map(async |request| match cluster.maintain(request).await {
-        Ok(response) => Ok(Ok(response)),
-        Err(Error::Unavailable(_)) => Ok(Err(oncekv_types::Error::Unavailable)),
-        Err(Error::OutcomeUnknown(_)) => Ok(Err(oncekv_types::Error::OutcomeUnknown)),
-        Err(error) => Err(error.to_string()),
-    });
-    answers.buffered(REQUESTS_AT_ONCE).try_collect().await
+fn asker(cluster: &Cluster) -> impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, String> {
+    async move |requests: Vec<Request>| {
+        let answers = stream::iter(requests).map(async |request| match cluster.maintain(request).await {
+            Ok(response) => Ok(Ok(response)),
+            Err(Error::Unavailable(_)) => Ok(Err(oncekv_types::Error::Unavailable)),
+            Err(Error::OutcomeUnknown(_)) => Ok(Err(oncekv_types::Error::OutcomeUnknown)),
+            Err(error) => Err(error.to_string()),
+        });
+        answers.buffered(REQUESTS_AT_ONCE).try_collect().await
+    }
 }

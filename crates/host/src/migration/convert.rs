@@ -112,6 +112,7 @@ fn take(row: Row, import: &mut Import, converted: &mut Converted) {
             let estimated = estimated || state.range.span.overlaps(&Span::prefix(Key::new(Space::Internal, "")));
             let (stored_bytes, internal_keys) = (bytes, 0);
             Imported::Replica(SavedReplica {
+                stopped_by: None,
                 log_end: None,
                 id,
                 state,

@@ -1,6 +1,6 @@
 //! Serves an operator who makes one surviving replica the whole of its range.
 
-use super::{ValueRepair, catch_up::await_synced, repair::Stored, snapshots::page_of_items};
+use super::{ValueRepair, repair::Stored, snapshots::page_of_items, stops};
 use crate::{
     cx::Cx,
     env::Env,
@@ -30,8 +30,6 @@ use std::{
     time::Duration,
 };
 
-/// Less than the preview's probe of a range has waited.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// For news of a range that has just been forced on another node.
 const ROUTE_WITHIN: Duration = Duration::from_secs(3);
 const ROOM_WITHIN: Duration = Duration::from_secs(3);
@@ -61,7 +59,7 @@ impl Forcing {
     pub async fn apply_log(&self, range: RangeId) -> Served<Response> {
         let cx = &self.cx;
         refuse_if_written_off(cx)?;
-        await_stuck(cx, range).await?;
+        stops::stop(cx, cx.env(|env| env.id), range).await?;
         let before = cx.with(|replicas, _| replicas.get(range).map(|own| own.range().clone()));
         let Some(Descriptor { span, generation, .. }) = before else { return Ok(Response::Done) };
         cx.with(|replicas, env| replicas::unapplied_moves::apply_writes(replicas, env, range))?;
@@ -75,6 +73,19 @@ impl Forcing {
             cx.tick().await;
         }
         Ok(Response::Done)
+    }
+
+    /// Serves [`Op::MayResume`].
+    pub fn may_resume(&self, stopped: &Descriptor) -> Served<()> {
+        let is_later = |range: &Descriptor| era(range.generation) > era(stopped.generation);
+        let is_founded = self.cx.with(|replicas, env| {
+            replicas
+                .owners_within(&stopped.span)
+                .chain(env.lasting_routes.recovered_within(&stopped.span))
+                .any(is_later)
+        });
+        let is_under_way = self.repeats.with(|repeats| repeats.contains_key(&stopped.id));
+        if is_founded || is_under_way { Err(Error::Unavailable.into()) } else { Ok(()) }
     }
 
     pub async fn force(&self, mut lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
@@ -121,7 +132,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     while cx.now() < deadline && cx.with(|replicas, _| replicas::force::is_in_the_way(replicas, &lost)) {
         cx.tick().await;
     }
-    await_stuck(cx, lost.id).await?;
+    stops::stop_all(cx, &lost, &others).await?;
     let latest = latest_generation(cx, &lost, &others).await?;
     // With no replica to go on from, any node may have the keys: as orphans, or in a copy from before a split.
     let has_log =
@@ -176,23 +187,6 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     Ok(if survivors.is_some() { remains.report() } else { Response::Done })
 }
 
-/// Fails if the range serves after all. Otherwise waits until its replica here, if any, has synced its records.
-async fn await_stuck(cx: &Cx, range: RangeId) -> Served<()> {
-    let survivor = cx.with(|replicas, env| {
-        // A leader may have survived without its majority.
-        let replica = replicas.get(range)?;
-        let is_led = replica.group().has_able_leader(&env.peers) && replica.stuck_for(env.now.moment) < STUCK_AFTER;
-        // An idle log never looks stuck.
-        let works = is_led && replica.range().has_quorum(|node| env.peers.is_up(node));
-        Some((replica.shape(), works && !replicas::force::is_frozen_in_vain(replicas, env, replica)))
-    });
-    match survivor {
-        Some((_, true)) => Err(Error::Unavailable.into()),
-        Some((shape, false)) => await_synced(cx, range, shape).await,
-        None => Ok(()),
-    }
-}
-
 /// Routes don't outlive a restart, so the lost range may be known only as it was before an earlier recovery. The new one
 /// must be of a later era than that made. This fails unless every survivor answers.
 async fn latest_generation(cx: &Cx, lost: &Descriptor, others: &[NodeId]) -> Served<Generation> {
@@ -241,7 +235,7 @@ async fn borrow_missing(
             let lent = survive(repair.borrow(node, missing.clone()).await)?.ok_or(Error::Unavailable)?;
             remains.elsewhere.extend(lent);
         }
-        await_stuck(cx, lost.id).await?;
+        stops::stop_all(cx, lost, &[]).await?;
     }
 }
 

@@ -19,6 +19,7 @@ mod rejoin;
 mod repair;
 mod snapshots;
 pub mod sole;
+pub mod stops;
 pub mod successors;
 mod traces;
 

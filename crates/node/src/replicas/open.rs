@@ -29,7 +29,8 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     let mut saved = records::load_replicas(env.store.view())?;
     let touched = salvage::sift(env.store.writable(replicas.custody), &mut saved);
     let replay = Replay::foresee(&env.store, &saved);
-    for SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated, log_end } in saved {
+    for saved in saved {
+        let SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated, .. } = saved;
         let range = state.range.id;
         env.clock.begin_after(state.stamps.last.reached_at());
         if records::ballot(&env.store, range).is_some_and(|ballot| ballot.replica > id) {
@@ -44,7 +45,8 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
         }
         let phase = if complete { Phase::Live } else { Phase::Copying };
         replicas.create(env, id, state, phase, Count { keys, bytes, stored_bytes, internal_keys, estimated });
-        log_end.into_iter().for_each(|end| replicas.at(range).changes.restore(*end));
+        saved.stopped_by.into_iter().for_each(|forcer| replicas.set_stop(range, Some((forcer, env.unique()))));
+        saved.log_end.into_iter().for_each(|end| replicas.at(range).changes.restore(*end));
     }
     for (&range, log) in env.store.groups() {
         for entry in &log.entries {

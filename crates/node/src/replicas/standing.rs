@@ -11,7 +11,7 @@
 /// Each has the rights of those before it. [`super::Replica::standing`] derives it, so it can't go stale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
-    /// Its range may no longer exist: see [`Title`].
+    /// Its range may no longer exist: see [`Title`]. Or a forced recovery has stopped it.
     Silent,
     /// Its disk may be old, and the other voters have yet to say what it may have forgotten.
     InDoubt,

@@ -183,6 +183,11 @@ impl Replicas {
         }
     }
 
+    pub fn set_stop(&mut self, range: RangeId, stop: Option<(NodeId, Unique)>) {
+        self.at(range).set_stop(stop);
+        self.dirty.insert(range);
+    }
+
     /// For a replica that [awaits all nodes](Group::awaits_all_nodes). `later` is what they know of its keys, beyond
     /// its own descriptor. Returns false if its log can't have led to that.
     pub fn hear_all_nodes(&mut self, range: RangeId, later: &[&Descriptor]) -> bool {
@@ -512,6 +517,7 @@ impl Replicas {
                         stored_bytes,
                         internal_keys,
                         estimated,
+                        stopped_by: replica.stop().map(|(forcer, _)| forcer),
                         log_end,
                     },
                 );

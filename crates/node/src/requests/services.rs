@@ -183,6 +183,8 @@ impl Services {
             Op::ListUnapplied { range, after } => {
                 Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))
             }
+            Op::StopReplica(range) => recovery::stops::stop(&self.cx, from, range).await.map(Reply::Stopped),
+            Op::MayResume(stopped) => self.forcing.may_resume(&stopped).map(|()| DONE),
             Op::OpenBatches(span) => recovery::list_open_batches(&self.cx, span).await,
             Op::Whereabouts(to) => Box::pin(moves::whereabouts(&self.cx, to)).await,
             Op::MovesInto { span, first } => Box::pin(recovery::list_moves_into(&self.cx, span, first)).await,

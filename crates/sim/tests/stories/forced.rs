@@ -419,3 +419,72 @@ fn the_preview_names_a_key_whose_put_only_a_deposed_leader_has_logged() {
         [second, third].into_iter().for_each(|node| cluster.take_over(node));
     });
 }
+
+/// All five lose power, and two disks die. Returns the preview, in which some ranges have two voters left, or all three.
+fn lose_two_disks_in_a_power_cut(cluster: &mut Cluster) -> (rescue::Plan, [usize; 2], usize) {
+    fill(cluster, 0, 0..60, 9000);
+    cluster.sleep(secs(30));
+    cluster.wait_until_healthy();
+    let [survivor, lost @ ..] = crate::members_of(cluster, &Key::default());
+    cluster.nodes().for_each(|node| cluster.cut_power(node));
+    lost.into_iter().for_each(|node| cluster.destroy(node));
+    cluster.nodes().filter(|node| !lost.contains(node)).for_each(|node| cluster.start(node));
+    cluster.sleep(rescue::WAIT);
+    (cluster.plan_recovery(survivor).unwrap(), lost, survivor)
+}
+
+#[test]
+fn a_range_that_only_waits_for_a_lost_node_is_not_forced() {
+    tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
+        let (plan, lost, survivor) = lose_two_disks_in_a_power_cut(cluster);
+        let is_lost = |it: &Rescue| !it.range.has_quorum(|node| !lost.contains(&cluster.number(node)));
+        let expected = Vec::from_iter(plan.rescues.iter().filter(|it| is_lost(it)).map(|it| it.range.id));
+        assert!(expected.len() < plan.rescues.len(), "no range only waits");
+        let rescues = cluster.vouch_for_recovery(survivor, plan).unwrap();
+        assert_eq!(Vec::from_iter(rescues.iter().map(|it| it.range.id)), expected);
+        rescues.iter().for_each(|it| assert_eq!(cluster.call(survivor, it.request()), Ok(Response::Done)));
+        cluster.accept_losses_of(&rescues);
+        lost.into_iter().for_each(|node| cluster.take_over(node));
+    });
+}
+
+/// Its wait ends while the survivors' keys are being listed. In one run the other two restart then, and in one the forcing fails.
+#[test]
+fn a_range_acknowledges_no_put_while_it_is_being_forced_and_goes_on_if_that_fails() {
+    for (restarts, fails) in [(false, false), (true, false), (false, true)] {
+        tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+            version(cluster.put(0, "k", 2000));
+            let voters = members(cluster, "k");
+            let missing = cluster.nodes().find(|node| !voters.contains(node)).unwrap();
+            cluster.nodes().for_each(|node| cluster.cut_power(node));
+            voters.into_iter().for_each(|node| cluster.start(node));
+            cluster.sleep(rescue::WAIT);
+            let rescues = cluster.preview_recovery_at(voters[0]).unwrap();
+            let rescue = rescues.iter().find(|it| it.range.span.contains(&Key::user("k").unwrap())).expect("it waits");
+            let forcer = cluster.number(oncekv_types::NodeId::of(&rescue.node));
+            let others = Vec::from_iter(voters.into_iter().filter(|&node| node != forcer));
+            cluster.script.censor =
+                Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::ListRemains(_), .. })));
+            cluster.submit(forcer, rescue.request());
+            cluster.sleep(secs(1));
+            if restarts {
+                // The forcer would otherwise see its call end.
+                cluster.pause(forcer, secs(10), false);
+                others.iter().for_each(|&node| restart(cluster, node));
+            }
+            for &node in &others {
+                let absent = vec![cluster.id(missing), cluster.id(forcer)];
+                cluster.call(node, Request::Vouch { node: cluster.id(node), absent, has_waited: None }).unwrap();
+            }
+            cluster.sleep(secs(3));
+            assert_eq!(cluster.put(others[0], "k", 2000), Err(Error::Unavailable));
+            cluster.sleep(secs(15));
+            cluster.script.censor = None;
+            if !fails {
+                cluster.recover_and_accept();
+            }
+            cluster.start(missing);
+            time_to_write(cluster, others[0], "k");
+        });
+    }
+}

@@ -166,6 +166,8 @@ fn calls() {
         Op::MovesInto { span: span(), first: crate::moves::name() },
         Op::Encode { key: key(), version: UNIQUE, value: value() },
         Op::WriteAhead { version: UNIQUE, blob: value(), sent: oncekv_types::ClusterTime(5) },
+        Op::StopReplica(descriptor().id),
+        Op::MayResume(descriptor().into()),
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -260,6 +262,7 @@ fn replies() {
         Reply::Moves { moves: vec![crate::moves::moved()], next: crate::moves::name() },
         Reply::Serial(1),
         Reply::Encoded { blob: value(), form: oncekv_types::Form::Compressed { stored: value().fingerprint() } },
+        Reply::Stopped(POSITION),
     ]);
     golden.variants([Merge::None, Merge::Absorbing(descriptor()), Merge::Frozen(POSITION)]);
     golden.variants([Refusal::Elsewhere(Some(route().into())), Refusal::Failed(Error::NoSpace), Refusal::NeedsValue]);
