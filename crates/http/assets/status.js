@@ -189,7 +189,7 @@ const COLUMNS = {
   State: [(node) => element("span", node.state, { className: node.state }), (node) => -STATES.indexOf(node.state)],
   Host: [(node) => (node.zone ? `${node.host} (${node.zone})` : node.host)],
   Release: [(node) => node.metrics.release.name || "–"],
-  Replicas: [(node) => count(node.replicas), (node) => node.replicas],
+  Replicas: [(node) => (node.possible_replicas ? "unknown" : count(node.replicas)), (node) => node.replicas],
   Leaders: [(node) => count(node.leaders), (node) => node.leaders],
   "Requests/s": [(node) => short(requestRate(node)), requestRate],
   "Live data": [(node) => bytes(node.live_bytes), (node) => node.live_bytes],

@@ -30,6 +30,8 @@ pub struct Audit {
 pub struct AuditStep {
     /// The keys whose values or kept versions lack pieces.
     pub broken: Vec<Key>,
+    /// Where the pieces of the values that it has visited lie. It reads none of them. Absent from release 0.7.0.
+    pub pieces: Option<Vec<Span>>,
     pub rest: Option<Audit>,
 }
 
@@ -48,15 +50,14 @@ impl Audit {
     /// Works for about a second, and may be repeated.
     pub async fn step(self, service: Arc<dyn Service>) -> Result<AuditStep, Error> {
         let (store, until) = (&Store::new(service), Instant::now() + STEP);
-        let (mut broken, mut rest) = (Vec::new(), Some(self.span.clone()));
+        let (mut broken, mut pieces, mut rest) = (Vec::new(), Vec::new(), Some(self.span.clone()));
         while let Some(span) = rest.take_if(|_| Instant::now() < until) {
             let page;
             (page, rest) = store.page(span, None, false).await?;
             for entry in page {
                 let ScanEntry::Item { key, item, .. } = entry else { continue };
-                if !layout::is_large(&item) {
-                    continue;
-                }
+                let Some(Summary { bundle, .. }) = Summary::of(&item) else { continue };
+                pieces.push(bundle.pieces());
                 let key = item.position(&key);
                 let checked = match store.audit(&key, self.checked, until).await? {
                     Finding::WholeUpTo(version, offset) => Some((version, offset)),
@@ -68,11 +69,12 @@ impl Audit {
                 };
                 if checked.is_some() || Instant::now() >= until {
                     let span = self.span.from(&if checked.is_some() { key } else { key.successor() });
-                    return Ok(AuditStep { broken, rest: (!span.is_empty()).then_some(Self { span, checked }) });
+                    let rest = (!span.is_empty()).then_some(Self { span, checked });
+                    return Ok(AuditStep { broken, pieces: Some(pieces), rest });
                 }
             }
         }
-        Ok(AuditStep { broken, rest: rest.map(Self::of) })
+        Ok(AuditStep { broken, pieces: Some(pieces), rest: rest.map(Self::of) })
     }
 }
 

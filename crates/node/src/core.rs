@@ -312,7 +312,7 @@ impl Core {
         services.leader.on_tick(replicas, env);
         services.forwarder.on_tick(env);
         services.snapshots.on_tick(replicas, env);
-        services.repair.on_tick(replicas, env, services.reports.is_hurried(now));
+        services.repair.on_tick(replicas, env, services.reports.is_hurried(now), services.reports.is_repair_paused());
         services.fills.on_tick(replicas);
         services.coordination.on_tick(replicas, env)?;
         self.requests.on_tick(now);

@@ -9,7 +9,7 @@ use crate::{
     node::Node,
     range::{Range, SETTLING_TIME},
 };
-use oncekv_service::{ClusterStatus, Health, NodeStatus, Outage};
+use oncekv_service::{ClusterStatus, NodeStatus, Outage};
 use oncekv_types::{Descriptor, Key, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Role, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -125,12 +125,6 @@ impl<'a> Row<'a> {
         expected == 0 || !self.status.up || counts_agree || (self.in_flux && self.node.was_steady(now))
     }
 
-    /// Even with no values on it, the node has lost its room.
-    fn has_all_drives(&self) -> bool {
-        let disk = &self.status.metrics.disk;
-        !self.status.up || !(disk.lacks_drive() || disk.has_unreachable_values())
-    }
-
     fn takes_puts(&self) -> bool {
         !(self.status.up && self.status.metrics.disk.full)
     }
@@ -194,8 +188,11 @@ impl<'a> Census<'a> {
         // The cluster's own records are not the users' data.
         let tally = if range.id() == RangeId::SYSTEM { Tally::default() } else { range.tally };
         let is_unfit = |node| {
-            let front_ends = row(node).map(|row| &row.node.metrics.front_ends);
-            front_ends.is_some_and(|it| it.leaving == Some(true) || it.has_expired_certificate())
+            row(node).map(|row| &row.node.metrics).is_some_and(|it| {
+                it.front_ends.leaving == Some(true)
+                    || it.front_ends.has_expired_certificate()
+                    || it.is_in_doubt_for(range.id())
+            })
         };
         let staying = Vec::from_iter(descriptor.nodes().filter(|&node| is_confirmed(node) && !is_unfit(node)));
         let are_apart = |a, b| row(a).zip(row(b)).is_some_and(|(a, b)| a.node.is_apart_from(b.node));
@@ -250,6 +247,7 @@ impl<'a> Census<'a> {
             let down = down.collect();
             let is_up = |node| of(node).is_some_and(|it| self.rows[it.row].status.up);
             let lacks_voters = !descriptor.has_quorum(is_up) && descriptor.voters().any(is_up);
+            self.count_possible_replica(|node| of(node).is_some());
             self.count_outage(descriptor.span.clone(), down, lacks_voters, range.measured);
         }
     }
@@ -269,8 +267,18 @@ impl<'a> Census<'a> {
             if splitting(&gap) {
                 self.all_led &= down.is_empty();
             } else {
+                self.count_possible_replica(|_| false);
                 self.count_outage(gap, down, false, false);
             }
+        }
+    }
+
+    /// Routes don't outlive a restart, and a replica that has been away knows only the members of that time. So a range that
+    /// doesn't serve may be on any node that is down.
+    fn count_possible_replica(&mut self, is_member: impl Fn(NodeId) -> bool) {
+        for Row { status, .. } in self.rows.iter_mut().filter(|row| !row.status.up && !is_member(row.node.id)) {
+            status.replicas += 1;
+            *status.possible_replicas.get_or_insert(0) += 1;
         }
     }
 
@@ -291,18 +299,10 @@ impl<'a> Census<'a> {
 
     fn finish(self) -> ClusterStatus {
         let mut status = self.status;
-        let all_whole = self.rows.iter().all(|row| row.is_whole(self.now) && row.has_all_drives());
+        let is_confirmed = self.all_led && self.rows.iter().all(|row| row.is_whole(self.now));
+        status.is_unconfirmed = (!is_confirmed).then_some(true);
         status.nodes = self.rows.into_iter().map(|row| row.status).collect();
-        let puts_taken = status.ranges_refusing_puts + status.ranges_with_lost_outcomes() == 0
-            && !status.has_just_refused_puts()
-            && !status.has_undone_rules();
-        let is_exposed = status.has_broken_link() || status.depends_on_one_zone();
-        let is_well = self.all_led && puts_taken && all_whole && !is_exposed && !status.has_expired_certificate();
-        status.health = match (status.ranges_unavailable + status.unreadable_values(), status.ranges_at_risk) {
-            (0, 0) if is_well => Health::Healthy,
-            (0, _) => Health::Degraded,
-            _ => Health::Unavailable,
-        };
+        status.judge();
         let outages =
             self.outages.iter().flat_map(|(span, nodes, lacks_voters)| Outage::of(span, nodes, *lacks_voters));
         status.unavailable = outages.take(MOST_OUTAGES).collect();

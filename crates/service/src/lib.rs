@@ -4,6 +4,7 @@
 //! The numbers on fields and variants are what is sent: see [`oncekv_types::format`].
 
 mod drain;
+mod health;
 mod metrics;
 mod monitoring;
 mod repair;
@@ -15,6 +16,7 @@ mod top;
 mod upgrade;
 
 pub use drain::*;
+pub use health::*;
 pub use metrics::*;
 pub use monitoring::*;
 pub use repair::*;

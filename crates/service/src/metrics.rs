@@ -2,7 +2,7 @@
 
 use crate::{Delays, FrontEndMetrics};
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{DiskMetrics, Formats, Release};
+use oncekv_types::{DiskMetrics, Formats, RangeId, Release};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -77,6 +77,14 @@ pub struct NodeMetrics {
     /// Absent if there are none.
     #[n(23)]
     pub lossy_links: Option<crate::LossyLinks>,
+    /// Set if the last status found it to lack values of a range in which it is no learner or stand-in, and it still lacks any.
+    #[n(24)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lacks_values: Option<bool>,
+    /// Those ranges, if it knows them and they are few.
+    #[n(25)]
+    #[serde(skip)]
+    pub lacks_values_only_in: Option<Vec<RangeId>>,
     /// Set while nothing expires by a rule, since no admin has confirmed the rules after `recover`.
     #[n(30)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -89,4 +97,12 @@ pub struct NodeMetrics {
     #[n(35)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expiry_lag_seconds: Option<u64>,
+}
+
+impl NodeMetrics {
+    /// Whether it can't show that its devices work and have the range's values, whatever the leader has last heard.
+    pub fn is_in_doubt_for(&self, range: RangeId) -> bool {
+        let is_named = self.lacks_values_only_in.as_ref().is_none_or(|ranges| ranges.contains(&range));
+        (self.lacks_values.is_some() && is_named) || self.disk.is_probe_overdue.is_some()
+    }
 }

@@ -228,4 +228,7 @@ pub struct Update {
     /// Those of them whose replicas are leaving, or that are on trial. Writes need not wait for them.
     #[cbor(n(12), skip_if = "Vec::is_empty")]
     pub outpaced: Vec<NodeId>,
+    /// Set while an operator has paused repair. A node then gives up no drive that is away.
+    #[n(13)]
+    pub is_repair_paused: Option<bool>,
 }

@@ -1,24 +1,9 @@
 //! What operators are told about the cluster and its nodes.
 
-use crate::{NodeMetrics, Outage, RequestSample, Slowness};
+use crate::{Health, NodeMetrics, Outage, RequestSample, Slowness};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-#[cbor(index_only)]
-#[serde(rename_all = "lowercase")]
-pub enum Health {
-    /// Every range has a leader and three replicas that are caught up and may vote, and puts are taken.
-    #[n(0)]
-    Healthy,
-    #[default]
-    #[n(1)]
-    Degraded,
-    /// Some range has no leader or no majority, or some value has no intact copy.
-    #[n(2)]
-    Unavailable,
-}
 
 /// Byte counts of the cluster are logical: they count one copy.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -73,6 +58,10 @@ pub struct ClusterStatus {
     /// Unavailable ranges whose size is unknown, and that all counts of keys and bytes leave out. Absent if there are none.
     #[n(17)]
     pub ranges_uncounted: Option<u64>,
+    /// See [`Reason::Unconfirmed`](crate::Reason::Unconfirmed).
+    #[n(18)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub is_unconfirmed: Option<bool>,
     /// The nodes that are up, and whose earlier folders could still come back. Absent if there are none.
     #[n(30)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -117,6 +106,7 @@ pub struct NodeStatus {
     /// Whether every range would keep a caught-up majority without this node.
     #[n(7)]
     pub safe_to_stop: bool,
+    /// With the `possible_replicas`, so that only a node which is known to have none shows none.
     #[n(8)]
     pub replicas: u64,
     #[n(9)]
@@ -153,6 +143,10 @@ pub struct NodeStatus {
     #[n(17)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub zone_safe_to_stop: Option<bool>,
+    /// If it is down: how many unavailable ranges are not known to name it, and may. Absent if there are none.
+    #[n(18)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub possible_replicas: Option<u64>,
     /// As last reported. The front end adds them, from the metrics.
     #[cbor(skip)]
     pub drives: Vec<oncekv_types::DriveMetrics>,
@@ -166,15 +160,6 @@ impl NodeStatus {
 }
 
 impl ClusterStatus {
-    pub fn depends_on_one_zone(&self) -> bool {
-        self.ranges_in_too_few_zones.is_some_and(|ranges| ranges > 0)
-    }
-
-    /// Whether a node that is up can make no new connection.
-    pub fn has_expired_certificate(&self) -> bool {
-        self.nodes.iter().any(|node| node.up && node.metrics.front_ends.has_expired_certificate())
-    }
-
     /// How many values are known to have no intact copy on the nodes that are up.
     pub fn unreadable_values(&self) -> u64 {
         self.nodes.iter().filter(|node| node.up).filter_map(|node| node.metrics.unreadable_values).sum()
@@ -187,15 +172,5 @@ impl ClusterStatus {
 
     pub fn has_undone_rules(&self) -> bool {
         self.nodes.iter().any(|node| node.up && node.metrics.has_undone_rules.is_some())
-    }
-
-    /// Whether two nodes that are up can't reach each other.
-    pub fn has_broken_link(&self) -> bool {
-        self.nodes.iter().any(|node| node.up && node.metrics.apart_from.is_some())
-    }
-
-    /// Whether a node has answered a put with 507 in the last few seconds.
-    pub fn has_just_refused_puts(&self) -> bool {
-        self.nodes.iter().any(|node| node.up && node.metrics.front_ends.requests.out_of_space > 0)
     }
 }

@@ -278,12 +278,16 @@ impl Cluster {
         routes
     }
 
-    /// Panics if it is down.
     /// When the node last found that it may have been away. It refuses changes on connections from before then.
     pub fn back_at(&self, node: usize) -> oncekv_types::Moment {
         self.machines[node].process.as_ref().expect("it is up").node.back_at()
     }
 
+    pub fn index_is_short(&self, node: usize) -> bool {
+        self.machines[node].process.iter().any(|process| process.node.index_is_short())
+    }
+
+    /// Panics if it is down.
     pub fn metrics(&self, node: usize) -> NodeMetrics {
         self.machines[node].process.as_ref().expect("the node is up").node.metrics()
     }

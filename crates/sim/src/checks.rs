@@ -260,12 +260,12 @@ impl Cluster {
         while self.healthy_status().is_err() && self.now < deadline {
             self.sleep(ms(300));
         }
-        if self.now >= deadline
-            && self.nodes().any(|node| self.machines[node].is_up() && self.metrics(node).disk.refuses_puts())
-        {
+        let is_full =
+            |it: &Self| it.nodes().any(|node| it.machines[node].is_up() && it.metrics(node).disk.refuses_puts());
+        if self.now >= deadline && is_full(self) {
             self.destroy_past_versions();
         }
-        if self.now >= deadline && self.is_short_of_space() {
+        if self.now >= deadline && (is_full(self) || self.is_short_of_space()) {
             self.coverage.hit("operator: data deleted to make room");
             self.eventually("no progress", |cluster| {
                 let node = cluster.any_node();

@@ -264,7 +264,7 @@ impl Cluster {
             let it = &machine.bays()[bay];
             (it.trouble, it.absence(), it.room_bytes)
         };
-        if !matches!(job, DriveJob::Read { .. } | DriveJob::List) {
+        if !job.only_reads() {
             machine.changed_at = self.now;
         }
         if let Some(absence) = absence {
@@ -287,6 +287,7 @@ impl Cluster {
             DriveJob::Remove(_) => "drive: remove a file",
             DriveJob::Zero(_) => "drive: zero",
             DriveJob::List => "drive: list",
+            DriveJob::Check => "drive: check",
             DriveJob::SetLabel(_) => "drive: label",
         });
         let done = machine.media().drives[bay].perform(&job, room_bytes);
@@ -301,7 +302,7 @@ impl Cluster {
         let machine = &self.machines[node];
         let (bay, drive) = (&mut machine.bays()[bay], &mut machine.media().drives[bay]);
         match bay.trouble {
-            _ if matches!(job, DriveJob::Read { .. } | DriveJob::List) => {}
+            _ if job.only_reads() => {}
             Some(Trouble::Hangs) => bay.stuck.push((drive.label.id, job)),
             Some(Trouble::Unmounted) => {}
             _ => drive.interrupt(&mut self.dice, &job),
@@ -318,7 +319,7 @@ impl Cluster {
     }
 
     fn check_drive_job(&mut self, node: usize, bay: usize, job: &DriveJob) {
-        if matches!(job, DriveJob::Read { .. } | DriveJob::List) {
+        if job.only_reads() {
             return;
         }
         let (machine, mut media) = (&self.machines[node], self.machines[node].media());

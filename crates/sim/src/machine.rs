@@ -70,13 +70,13 @@ impl Machine {
     pub fn is_busy(&self) -> bool {
         self.process.iter().any(|process| {
             process.jobs.values().any(|job| !matches!(job, Job::Read(_) | Job::Relink))
-                || process.drive_jobs.values().any(|(_, job)| !matches!(job, DriveJob::Read { .. }))
+                || process.drive_jobs.values().any(|(_, job)| !matches!(job, DriveJob::Read { .. } | DriveJob::Check))
         })
     }
 
     pub fn bay_being_written(&self) -> Option<usize> {
         let mut jobs = self.process.iter().flat_map(|process| process.drive_jobs.values());
-        let (mount, _) = jobs.find(|(_, job)| !matches!(job, DriveJob::Read { .. } | DriveJob::List))?;
+        let (mount, _) = jobs.find(|(_, job)| !job.only_reads())?;
         self.bay_of(*mount)
     }
 

@@ -101,8 +101,16 @@ pub enum DriveJob {
     Zero(Vec<Region>),
     /// Answered by [`Done::Listed`](crate::disk::Done::Listed), with all its cold files.
     List,
+    /// Fails unless the drive is still at its path, has its files, and gives its label from the device. It waits for no other job.
+    Check,
     /// Durably, and all or nothing.
     SetLabel(Label),
+}
+
+impl DriveJob {
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Self::Read { .. } | Self::List | Self::Check)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

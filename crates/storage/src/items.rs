@@ -60,6 +60,8 @@ pub struct Health {
     /// Shared blobs that have lost all owners but this one.
     lone: Vec<(Key, Slot)>,
     damaged_total: u64,
+    /// How many blobs have been listed for repair, as damaged or as lost.
+    pub listed_total: u64,
     /// Of the latest blobs that were found damaged.
     damaged_keys: VecDeque<Key>,
     /// Whether a key has been repaired since `repairs_checkpoint` was asked for.
@@ -362,6 +364,7 @@ impl Items<'_> {
         let slot = old.slot(blob.version).expect("it is unchanged");
         let new = old.with_slot(blob.version, Slot { damaged: true, ..slot.clone() });
         self.replace(&blob.key, Some(&old), Some(new));
+        self.health.listed_total += 1;
         Ok(true)
     }
 

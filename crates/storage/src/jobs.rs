@@ -37,6 +37,8 @@ pub enum Task {
     Drop,
     Repair,
     Checkup,
+    /// Checks one drive.
+    Probe,
     /// Merges an index that is short of room.
     Squeeze,
     /// The stages of mending an index that has lost rows.

@@ -13,7 +13,7 @@
 //! | Modules | What they own |
 //! |---|---|
 //! | `store`, `import`, `inspect` | Nothing: [`Store`] passes each call on to the owners |
-//! | `salvage`, `unlisted`, `checkup` | The record of what a damaged index has lost; the blobs that it no longer lists; how far the check of the files has got |
+//! | `salvage`, `unlisted`, `checkup`, `probe` | The record of what a damaged index has lost; the blobs that it no longer lists; how far the checks of the files and of the devices have got |
 //! | `cold`, `stopped` | The drives, and the blobs on their way to them; where a stopped node's drives are |
 //! | `cleanup` | How far the scrub, joining and sorting have got, what space to give back, and when to merge an index that is short of room |
 //! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
@@ -44,6 +44,7 @@ mod lookahead;
 mod model;
 mod owners;
 mod pieces;
+mod probe;
 mod read;
 mod rewrite;
 mod room;

@@ -66,6 +66,10 @@ pub struct DiskMetrics {
     /// with the share that live values may fill, and with its live bytes as used. Format 7.
     #[n(24)]
     pub tiers: Option<Box<crate::Tiers>>,
+    /// Set while the disk or a drive has yet to pass a check that a status asked for over a second ago.
+    #[n(25)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub is_probe_overdue: Option<bool>,
 }
 
 impl DiskMetrics {

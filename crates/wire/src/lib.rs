@@ -181,6 +181,9 @@ pub struct ShortIndex {
     /// For a moment it has no room for deletes either.
     #[n(0)]
     pub awaits_merge: bool,
+    /// Set if a merge or its drives are likely to end the shortage. Nothing should then be given up for room.
+    #[n(1)]
+    pub is_passing: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]

@@ -259,7 +259,11 @@ fn suspect_disk(name: &str) -> Option<String> {
 }
 
 fn stalled(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
-    metrics.disk.stalled.then(|| (format!("{name} has a stalled disk"), suspect_disk(name)))
+    let trouble = match metrics.disk.stalled {
+        true => "a stalled disk",
+        false => metrics.disk.is_probe_overdue.map(|_| "a disk or a drive that has not answered for a second")?,
+    };
+    Some((format!("{name} has {trouble}"), suspect_disk(name)))
 }
 
 fn slow(node: &NodeStatus) -> Finding {

@@ -22,7 +22,7 @@ use anyhow::{Result, bail};
 use oncekv_api::RouteHints;
 use oncekv_client::Method;
 use oncekv_service::{Request, Response};
-use oncekv_types::{NodeId, NodeInfo, Route, Span};
+use oncekv_types::{BundleName, Key, NodeId, NodeInfo, Route, Space, Span};
 
 /// The ranges within a span and all the nodes, as one node knows them.
 struct Map {
@@ -40,7 +40,11 @@ impl Map {
 
     /// Cuts the span where its ranges begin. The pieces cover all of it even if the routes are stale.
     fn pieces(&self, span: &Span) -> Vec<Span> {
-        let cuts = self.routes.iter().map(|route| &route.range.span.start).filter(|&start| *start > span.start);
+        let cuts = self
+            .routes
+            .iter()
+            .map(|route| &route.range.span.start)
+            .filter(|&start| *start > span.start && *start < span.end);
         let cuts: Vec<_> = [&span.start].into_iter().chain(cuts).chain([&span.end]).collect();
         cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect()
     }
@@ -55,10 +59,10 @@ async fn cluster_id(cluster: &Cluster) -> Result<Option<String>> {
 }
 
 fn describe(span: &Span) -> String {
-    use oncekv_types::{Key, Space};
     let users = Span::prefix(Key::new(Space::User, ""));
     let part = span.intersection(&users);
     match (part.start == users.start, part.end == users.end) {
+        _ if part.is_empty() && BundleName::of_key(&span.start).is_some() => "pieces of large values".into(),
         _ if part.is_empty() => "the cluster's own records".into(),
         (true, true) => "all keys".into(),
         (true, false) => format!("the keys before {:?}", part.end.name()),

@@ -6,8 +6,7 @@ use crate::{
     output::{bytes, counted, table},
 };
 use anyhow::{Result, ensure};
-use oncekv_service::{ClusterStatus, Health, NodeStatus};
-use oncekv_types::DriveMetrics;
+use oncekv_service::{ClusterStatus, Health, NodeStatus, Reason};
 use std::time::{Duration, Instant};
 
 /// Nodes that have just started have elected their leaders, and reported, well within this time.
@@ -34,17 +33,8 @@ impl Options {
 }
 
 fn is_unsettled(status: &ClusterStatus) -> bool {
-    is_unexplained(status) || (status.health != Health::Healthy && status.nodes.iter().any(may_be_starting))
-}
-
-/// Whether the cluster is not healthy, though no node is down and no replica is known to be missing.
-fn is_unexplained(status: &ClusterStatus) -> bool {
     status.health != Health::Healthy
-        && status.ranges_at_risk + status.ranges_refusing_puts == 0
-        && !status.has_just_refused_puts()
-        && !status.depends_on_one_zone()
-        && !status.nodes.iter().any(|node| node.metrics.disk.drives().iter().any(DriveMetrics::needs_operator))
-        && status.nodes.iter().all(|node| node.up)
+        && (status.reasons().all(Reason::may_be_brief) || status.nodes.iter().any(may_be_starting))
 }
 
 /// Whether placement has only just heard of it, and has had no report from it yet.
@@ -74,39 +64,35 @@ fn verdict(status: &ClusterStatus) -> String {
         0 => String::new(),
         at_risk => format!("; {at_risk} lack a replica"),
     };
-    match (status.health, status.ranges_at_risk, status.ranges_refusing_puts) {
-        (Health::Healthy, ..) => format!("HEALTHY: {ranges}, each with a leader and all its replicas"),
-        (Health::Unavailable, ..) if status.ranges_unavailable == 0 => {
-            format!(
-                "UNAVAILABLE: {ranges} serve, but {} can't be read{short}",
-                counted(status.unreadable_values(), "value")
-            )
-        }
-        (Health::Unavailable, ..) => {
-            format!("UNAVAILABLE: {} of {ranges} refuse writes, and may refuse reads{short}", status.ranges_unavailable)
-        }
-        (Health::Degraded, _, refusing @ 1..) => format!("DEGRADED: {refusing} of {ranges} refuse puts{short}"),
-        _ if status.has_just_refused_puts() => format!("DEGRADED: {ranges}; large puts find no space{short}"),
-        _ if status.ranges_with_lost_outcomes() > 0 => {
-            let refusing = status.ranges_with_lost_outcomes();
-            format!("DEGRADED: {refusing} of {ranges} refuse writes that have an idempotency key{short}")
-        }
-        _ if status.has_undone_rules() => {
-            format!("DEGRADED: {ranges}; some refuse writes until the rules are confirmed{short}")
-        }
-        _ if status.has_expired_certificate() => format!("DEGRADED: {ranges}; a certificate has expired{short}"),
-        _ if status.has_broken_link() => format!("DEGRADED: {ranges}; a link between nodes is broken{short}"),
-        _ if status.nodes.iter().any(|node| node.up && node.metrics.disk.lacks_drive()) => {
-            format!("DEGRADED: {ranges}; all accept writes, but not every drive is up{short}")
-        }
-        (Health::Degraded, 0, 0) if status.depends_on_one_zone() => {
-            format!("DEGRADED: {ranges}; all accept writes, but not all are spread over three zones")
-        }
-        (Health::Degraded, 0, 0) => {
-            format!("DEGRADED: {ranges}; all accept writes, but not every replica is known to be caught up")
-        }
-        (Health::Degraded, at_risk, 0) => format!("DEGRADED: {at_risk} of {ranges} lack a replica; all accept writes"),
+    if status.health == Health::Healthy {
+        return format!("HEALTHY: {ranges}, each with a leader and all its replicas");
     }
+    let accept_but = |what| format!("{ranges}; all accept writes, but {what}");
+    let what = match status.reasons().next().unwrap_or(Reason::Unconfirmed) {
+        Reason::RangesUnavailable => {
+            format!("{} of {ranges} refuse writes, and may refuse reads", status.ranges_unavailable)
+        }
+        Reason::UnreadableValues => {
+            format!("{ranges} serve, but {} can't be read", counted(status.unreadable_values(), "value"))
+        }
+        Reason::RangesRefusePuts => format!("{} of {ranges} refuse puts", status.ranges_refusing_puts),
+        Reason::PutsJustRefused => format!("{ranges}; large puts find no space"),
+        Reason::LostOutcomes => {
+            format!("{} of {ranges} refuse writes that have an idempotency key", status.ranges_with_lost_outcomes())
+        }
+        Reason::UndoneRules => format!("{ranges}; some refuse writes until the rules are confirmed"),
+        Reason::ExpiredCertificate => format!("{ranges}; a certificate has expired"),
+        Reason::BrokenLink => format!("{ranges}; a link between nodes is broken"),
+        Reason::DriveNeedsOperator | Reason::DriveStarting => accept_but("not every drive is up"),
+        Reason::RangesAtRisk => {
+            return format!("DEGRADED: {} of {ranges} lack a replica; all accept writes", status.ranges_at_risk);
+        }
+        Reason::NodeDown => accept_but("some still have a replica on a node that is down"),
+        Reason::OneZoneNeeded => accept_but("not all are spread over three zones"),
+        Reason::ProbeOverdue => format!("{ranges}; not every disk is known to work"),
+        Reason::PlacementUnreachable | Reason::Unconfirmed => accept_but("not every replica is known to be caught up"),
+    };
+    format!("{}: {what}{short}", if status.health == Health::Unavailable { "UNAVAILABLE" } else { "DEGRADED" })
 }
 
 fn row(status: &ClusterStatus, node: &NodeStatus) -> [String; 11] {
@@ -120,7 +106,8 @@ fn row(status: &ClusterStatus, node: &NodeStatus) -> [String; 11] {
         (true, false) if node.slow.is_some() => "slow",
         (true, false) => "up",
     };
-    let if_known = |amount| if status.ranges_uncounted.is_some() { "-".into() } else { bytes(amount) };
+    let if_known =
+        |amount| if status.ranges_uncounted.or(node.possible_replicas).is_some() { "-".into() } else { bytes(amount) };
     let [live, stored] = [node.live_bytes, node.stored_bytes].map(if_known);
     let [used, capacity] = [node.used_bytes, disk.capacity_bytes].map(bytes);
     let or_dash = |text: &str| if text.is_empty() { "-" } else { text }.to_owned();
@@ -129,7 +116,7 @@ fn row(status: &ClusterStatus, node: &NodeStatus) -> [String; 11] {
         state.into(),
         or_dash(&node.metrics.release.name),
         or_dash(&node.zone),
-        node.replicas.to_string(),
+        if node.possible_replicas.is_some() { "unknown".into() } else { node.replicas.to_string() },
         node.leaders.to_string(),
         live,
         stored,
@@ -188,7 +175,7 @@ fn render(status: &ClusterStatus) -> String {
 mod tests {
     use super::*;
     use oncekv_service::{NodeMetrics, Outage};
-    use oncekv_types::{DiskMetrics, Format, Formats, Key, Release, Space, Span};
+    use oncekv_types::{DiskMetrics, DriveMetrics, Format, Formats, Key, Release, Space, Span};
 
     fn release(name: &str, newest_format: u16) -> Release {
         Release { name: name.into(), oldest_format: Format(2), newest_format: Format(newest_format) }
@@ -324,6 +311,8 @@ mod tests {
         status.keys = 0;
         assert_eq!(totals(&status), "Keys and bytes are unknown, as 3 unavailable ranges can't be counted");
         assert_eq!(row(&status, &status.nodes[0])[6..8], ["-", "-"]);
+        let down = NodeStatus { replicas: 3, possible_replicas: Some(3), ..Default::default() };
+        assert_eq!(row(&healthy(), &down)[4..8], ["unknown", "0", "-", "-"]);
     }
 
     #[test]

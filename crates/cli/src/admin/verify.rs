@@ -47,12 +47,27 @@ struct Findings {
     /// Those that were asked to read something.
     #[serde(skip)]
     nodes: BTreeSet<NodeId>,
+    /// The starts and ends of the spans in which the large values' pieces lie.
+    #[serde(skip)]
+    large_pieces: BTreeSet<(Key, Key)>,
+}
+
+impl Findings {
+    /// Adds all but the counts of ranges and keys.
+    fn add(&mut self, found: Self) {
+        self.bytes += found.bytes;
+        self.problems.extend(found.problems);
+        self.nodes.extend(found.nodes);
+        self.large_pieces.extend(found.large_pieces);
+    }
 }
 
 struct Verifier<'a> {
     cluster: &'a Cluster,
     map: Map,
     down: Vec<NodeId>,
+    /// If so, the pieces of its large values lie outside what is checked first.
+    has_prefix: bool,
     first_check: OnceLock<Unique>,
 }
 
@@ -78,25 +93,34 @@ impl Options {
 
         let bar = progress("{bar:30} {pos} of {len} ranges, {msg}, about {eta} left");
         bar.set_length(pieces.len() as u64);
-        let (verifier, mut total) =
-            (Verifier { cluster, map, down, first_check: OnceLock::new() }, Findings::default());
+        let (verifier, mut total) = (
+            Verifier { cluster, map, down, has_prefix: self.prefix.is_some(), first_check: OnceLock::new() },
+            Findings::default(),
+        );
         let at_once = (status.nodes.len() * RANGES_PER_NODE / oncekv_types::REPLICAS).max(RANGES_PER_NODE);
         let mut results =
             stream::iter(pieces).map(|piece| verifier.piece_and_large_values(piece)).buffer_unordered(at_once);
         while let Some(found) = results.next().await {
-            (total.ranges, total.keys, total.bytes) =
-                (total.ranges + found.ranges, total.keys + found.keys, total.bytes + found.bytes);
-            total.problems.extend(found.problems);
-            total.nodes.extend(found.nodes);
+            (total.ranges, total.keys) = (total.ranges + found.ranges, total.keys + found.keys);
+            total.add(found);
             bar.set_message(bytes(total.bytes));
             bar.inc(1);
         }
-        if span != Span::all() {
-            let slivers = slivers(&Map::fetch(cluster, Span::all()).await?, total.nodes.clone());
+        if verifier.has_prefix {
+            let map = Map::fetch(cluster, Span::all()).await?;
+            let spans = total.large_pieces.iter().map(|(start, end)| Span { start: start.clone(), end: end.clone() });
+            let spans = Vec::from_iter(spans.flat_map(|span| map.pieces(&span)));
+            bar.inc_length(spans.len() as u64);
+            let mut results = stream::iter(spans).map(|span| verifier.piece(span)).buffer_unordered(at_once);
+            while let Some(found) = results.next().await {
+                total.add(found);
+                bar.set_message(bytes(total.bytes));
+                bar.inc(1);
+            }
+            let slivers = slivers(&map, total.nodes.clone());
             let mut results = stream::iter(slivers).map(|sliver| verifier.piece(sliver)).buffer_unordered(at_once);
             while let Some(found) = results.next().await {
-                total.problems.extend(found.problems);
-                total.nodes.extend(found.nodes);
+                total.add(Findings { bytes: 0, ..found });
             }
         }
         let others = status.nodes.iter().filter(|node| node.up && !total.nodes.contains(&NodeId::of(&node.name)));
@@ -150,8 +174,10 @@ impl Verifier<'_> {
         if found.ranges == 0 {
             return found;
         }
-        if let Err(error) = find_broken(self.cluster, &span, &mut broken).await {
-            found.problems.push(format!("{}: large values were not checked: {error}", describe(&span)));
+        match find_broken(self.cluster, &span, &mut broken).await {
+            Ok(spans) if self.has_prefix => found.large_pieces.extend(spans.into_iter().map(|it| (it.start, it.end))),
+            Ok(_) => {}
+            Err(error) => found.problems.push(format!("{}: large values were not checked: {error}", describe(&span))),
         }
         found.problems.extend(broken.iter().map(|key| format!("{:?}: {LOST_PIECES}", key.name())));
         found

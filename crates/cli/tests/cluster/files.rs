@@ -129,6 +129,24 @@ fn a_lone_node_puts_back_all_its_files_unasked() {
 }
 
 #[test]
+fn verify_of_a_prefix_reads_the_pieces_of_its_large_values_and_no_others() {
+    let cluster = Cluster::start("--nodes 1");
+    let large = Vec::from_iter(
+        (0..17u64 << 17).flat_map(|at| oncekv_types::checksum(&at.to_le_bytes()).wrapping_mul(at | 1).to_le_bytes()),
+    );
+    cluster.node(1).put("videos/talk", large.clone());
+    cluster.run("verify --prefix videos/").text();
+    for path in files(&cluster, 1, &[".log", ".sorted"]) {
+        let mark = &large[5 << 20..][..32];
+        if let Some(at) = fs::read(&path).unwrap().chunks(4096).position(|block| block.starts_with(mark)) {
+            File::options().write(true).open(path).unwrap().write_all_at(b"damage", at as u64 * 4096).unwrap();
+        }
+    }
+    cluster.run("verify --prefix notes/").text();
+    cluster.run("verify --prefix videos/").fails_with("not all replicas were found intact");
+}
+
+#[test]
 fn a_put_is_not_acknowledged_into_a_deleted_file() {
     let cluster = Cluster::start("--nodes 1");
     put_all(&cluster, 0..10);

@@ -18,7 +18,7 @@ use oncekv_types::{format, hash_bytes};
 use parking_lot::Mutex;
 use rustix::{fs::OFlags, process::geteuid};
 use std::{
-    fs::File,
+    fs::{File, OpenOptions},
     io::{self, Read},
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
@@ -45,7 +45,18 @@ pub struct WitnessFile {
 }
 
 pub fn path_of(disk: DiskId) -> PathBuf {
-    chosen_folder().unwrap_or("/dev/shm".into()).join(format!("oncekv-{:032x}", disk.0))
+    folder().join(format!("oncekv-{:032x}", disk.0))
+}
+
+pub fn folder() -> PathBuf {
+    chosen_folder().unwrap_or("/dev/shm".into())
+}
+
+/// For a file in that folder, to which all users can write.
+pub fn options() -> OpenOptions {
+    let mut options = File::options();
+    options.read(true).mode(0o600).custom_flags(FLAGS);
+    options
 }
 
 /// Stands for where witnesses are kept. If this changes, one may have been left behind. A needless change only delays a vouch.
@@ -70,7 +81,7 @@ pub fn check_witness_folder() -> anyhow::Result<()> {
 }
 
 fn claim(path: &Path) -> io::Result<File> {
-    let file = File::options().read(true).write(true).create(true).mode(0o600).custom_flags(FLAGS).open(path)?;
+    let file = options().write(true).create(true).open(path)?;
     if file.metadata()?.uid() != geteuid().as_raw() {
         return Err(io::Error::other("it belongs to another user"));
     }
@@ -85,7 +96,7 @@ impl WitnessFile {
 
     /// For any user, and it leaves nothing behind that could keep a node from its witness.
     pub fn peek(disk: DiskId) -> Option<Witness> {
-        let file = File::options().read(true).custom_flags(FLAGS).open(path_of(disk)).ok();
+        let file = options().open(path_of(disk)).ok();
         Self { file: file.into(), path: path_of(disk), warning: Once::new() }.get()
     }
 

@@ -293,3 +293,16 @@ fn a_drive_is_erased_only_when_asked_and_never_under_a_node_that_uses_it() {
     assert_eq!(rig.until(2, |mount| mount.ok()).label.owner, None);
     assert!(format!("{:#}", init_drive(&rig.config, &rig.config.dir, false).unwrap_err()).contains("not among"));
 }
+
+#[test]
+fn a_running_nodes_drive_is_not_erased_while_it_is_away() {
+    let rig = Rig::new();
+    let (mount, owner) = (rig.mount(0), Some(Owner { folder: 1, number: DriveNumber(0) }));
+    rig.run(mount, DriveJob::SetLabel(Label { owner, ..mount.label })).unwrap();
+    rig.run(mount, append_block(0, 0)).unwrap();
+    assert!(matches!(rig.run(mount, append_block(0, 0)), Err(DiskError::Away(_))));
+    let erase = || init_drive(&rig.config, &rig.config.drives[0], true);
+    assert!(format!("{:#}", erase().unwrap_err()).contains("a running node has it") && rig.path(0, 0).exists());
+    rig.disk.close();
+    assert!(erase().unwrap() && !rig.path(0, 0).exists());
+}

@@ -3,16 +3,20 @@
 use super::{delays::Stopwatch, start::Start};
 use crate::{
     cx::Cx,
-    env::revived_rules,
+    env::{Env, revived_rules},
     recovery::{CatchUp, Fills, ValueRepair},
-    replicas::{Replica, lost_receipts, tick::Elections},
+    replicas::{Replica, Replicas, lost_receipts, tick::Elections},
     scans::Parts,
-    task::Shared,
+    task::{Served, Shared},
 };
 use oncekv_replication::Surroundings;
 use oncekv_service::{FrontEndMetrics, NodeMetrics};
-use oncekv_types::Key;
-use std::sync::Arc;
+use oncekv_types::{Key, RangeId, Span};
+use std::{sync::Arc, time::Duration};
+
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// Each takes a read of the index, and a place in every report.
+const MOST_RANGES_NAMED: usize = 64;
 
 pub struct Metrics {
     cx: Cx,
@@ -24,6 +28,8 @@ pub struct Metrics {
     front_ends: Shared<FrontEndMetrics>,
     stopwatch: Shared<Stopwatch>,
     start: Shared<Start>,
+    /// As of the last probe.
+    lacking: Shared<Option<Vec<RangeId>>>,
 }
 
 impl Metrics {
@@ -38,6 +44,7 @@ impl Metrics {
             front_ends: Shared::default(),
             stopwatch: Shared::default(),
             start: Shared::default(),
+            lacking: Shared::new(Some(Vec::new())),
         }
     }
 
@@ -54,6 +61,17 @@ impl Metrics {
 
     pub fn time<T>(&self, note: impl FnOnce(&mut Stopwatch) -> T) -> T {
         self.stopwatch.with(note)
+    }
+
+    /// From its end on, the figures show whatever was wrong here before this call, or else that a check is overdue.
+    pub async fn probe(&self) -> Served<()> {
+        let number = self.cx.env(|env| env.store.request_probe());
+        while self.cx.env(|env| env.store.probed() < number && !env.store.is_probe_overdue()) {
+            self.cx.sleep_exactly(LOOK_EVERY).await;
+        }
+        let lacking = self.cx.with(|replicas, env| ranges_lacking_values(replicas, env))?;
+        self.lacking.with(|last| *last = lacking);
+        Ok(())
     }
 
     pub fn gather(&self) -> NodeMetrics {
@@ -73,6 +91,8 @@ impl Metrics {
             let unreadable = self.repair.unreadable_values() + self.fills.unreadable_values(replicas);
             let is_held =
                 |it: &Replica| it.group().is_leader() && revived_rules::is_undone(it.stamps().rules, env) == Some(true);
+            let lacking = self.lacking.with(|last| last.clone());
+            let lacks_values = env.store.lacks_values() && lacking.as_ref().is_none_or(|ranges| !ranges.is_empty());
             NodeMetrics {
                 ready: reaches_a_leader && !env.peers.own().stopping,
                 is_catching_up: self.start.with(|start| start.is_catching_up(replicas, env, reaches_a_leader)),
@@ -103,8 +123,27 @@ impl Metrics {
                 apart_from: env.peers.apart_from(),
                 clock_error_seconds: Some(env.clock_error_seconds()).filter(|&seconds| seconds != 0),
                 lossy_links: env.peers.lossy_links(),
+                lacks_values: lacks_values.then_some(true),
+                lacks_values_only_in: lacking.filter(|_| lacks_values),
                 disk: env.store.metrics(),
             }
         })
     }
+}
+
+/// `None` if it may lack some of any range. Leaders hear of that late, and never say it of themselves.
+fn ranges_lacking_values(replicas: &Replicas, env: &Env) -> oncekv_storage::Result<Option<Vec<RangeId>>> {
+    let (mut rest, mut lacking) = (Span::all(), Vec::new());
+    while !rest.is_empty()
+        && let Some(key) = env.store.needing_repair(&rest, 1)?.pop()
+    {
+        let own = replicas.owner(&key).map(Replica::range);
+        lacking.extend(own.filter(|range| range.full_voters().any(|node| node == env.id)).map(|range| range.id));
+        if lacking.len() > MOST_RANGES_NAMED {
+            return Ok(None);
+        }
+        let range = own.or(env.routes.find(&key).map(|route| &route.range));
+        rest.start = range.map_or(key.successor(), |range| range.span.end.clone());
+    }
+    Ok((env.store.unlisted_bytes() == 0).then_some(lacking))
 }

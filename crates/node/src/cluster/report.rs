@@ -32,13 +32,15 @@ struct State {
     due_now: bool,
     answered: bool,
     hurry_until: Moment,
+    is_repair_paused: bool,
 }
 
 impl Reports {
     pub fn new(cx: Cx, router: Arc<Router>, metrics: Arc<Metrics>) -> Self {
         let reporter =
             cx.env(|env| Reporter::new(env.settings.info.clone(), env.peers.own().boot, env.peers.own().epoch));
-        let state = State { reporter, due_now: true, answered: false, hurry_until: Moment::default() };
+        let state =
+            State { reporter, due_now: true, answered: false, hurry_until: Moment::default(), is_repair_paused: false };
         Self { cx, router, metrics, state: Shared::new(state) }
     }
 
@@ -59,6 +61,11 @@ impl Reports {
     /// Whether placement wants copies to go unpaced.
     pub fn is_hurried(&self, now: Moment) -> bool {
         self.state.with(|state| now < state.hurry_until)
+    }
+
+    /// As placement has last said.
+    pub fn is_repair_paused(&self) -> bool {
+        self.state.with(|state| state.is_repair_paused)
     }
 
     pub async fn report_forever(self: Arc<Self>) -> Served<()> {
@@ -106,7 +113,7 @@ impl Reports {
         self.cx.with(|replicas, env| {
             self.state.with(|state| {
                 state.reporter.on_update(&update);
-                state.answered = true;
+                (state.answered, state.is_repair_paused) = (true, update.is_repair_paused.is_some());
                 state.hurry_until = if update.hurry { env.now.moment + HURRY_FOR } else { Moment::default() };
             });
             env.settings.was_written_off = false;

@@ -116,10 +116,9 @@ impl Retirements {
         let is_retiring = |node: &&NodeStatus| node.up && !self.replaced(NodeId::of(&node.name), env).is_empty();
         let retiring = Vec::from_iter(status.nodes.iter().filter(is_retiring).map(|node| node.name.clone()));
         let is_settled = retiring.is_empty() && self.are_all_recorded(status) && self.untold(status, env).is_empty();
-        if status.health == Health::Healthy && !is_settled {
-            status.health = Health::Degraded;
-        }
+        status.is_unconfirmed = status.is_unconfirmed.or((!is_settled).then_some(true));
         status.retiring = Some(retiring).filter(|names| !names.is_empty());
+        status.judge();
     }
 }
 

@@ -22,7 +22,10 @@ impl Env {
     }
 
     fn short_index(&self) -> Option<ShortIndex> {
-        self.store.index_is_short().then(|| ShortIndex { awaits_merge: self.store.index_awaits_merge() })
+        self.store.index_is_short().then(|| ShortIndex {
+            awaits_merge: self.store.index_awaits_merge(),
+            is_passing: (!self.store.index_stays_short()).then_some(true),
+        })
     }
 
     /// A follower that lacks a drive may be full for that reason alone. Like one that is down it sets no limit, if the others make a majority.
@@ -32,14 +35,22 @@ impl Env {
         range.voters().filter(move |&node| !lacks_drive(node) || is_needed())
     }
 
-    /// The worst among the voters that are up, if any is short of room.
-    pub fn short_index_in(&self, range: &Descriptor) -> Option<ShortIndex> {
-        let of = |node| match node == self.id {
+    fn short_indexes_in(&self, range: &Descriptor) -> impl Iterator<Item = ShortIndex> {
+        self.limiting_voters(range).filter_map(|node| match node == self.id {
             true => self.short_index(),
             // One whose disk has stalled may never end its merge.
             false => self.peers.vitals(node).filter(|vitals| !vitals.stalled)?.short_index,
-        };
-        self.limiting_voters(range).filter_map(of).max_by_key(|short| short.awaits_merge)
+        })
+    }
+
+    /// The worst among the voters that are up, if any is short of room.
+    pub fn short_index_in(&self, range: &Descriptor) -> Option<ShortIndex> {
+        self.short_indexes_in(range).max_by_key(|short| short.awaits_merge)
+    }
+
+    /// Whether one of them needs the room of tombstones, since nothing else will give it any.
+    pub fn has_full_index_in(&self, range: &Descriptor) -> bool {
+        self.short_indexes_in(range).any(|short| short.is_passing.is_none())
     }
 
     /// What this leader may still send the node, by its last report. A node that is down or stalled sets no limit.

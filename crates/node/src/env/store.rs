@@ -78,6 +78,10 @@ impl StoreHandle {
         self.0.request_checkup()
     }
 
+    pub fn request_probe(&mut self) -> u64 {
+        self.0.request_probe()
+    }
+
     pub fn start_work(&mut self, work: Work) -> JobId {
         self.0.start_work(work)
     }

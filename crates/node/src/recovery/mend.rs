@@ -7,7 +7,7 @@ use super::{ValueRepair, kin, repair::Stored};
 use crate::{
     env::Env,
     replicas::Replicas,
-    task::{Served, Shared},
+    task::{Served, Shared, survive},
 };
 use futures_util::future::{try_join, try_join_all};
 use oncekv_storage::Located;
@@ -93,7 +93,10 @@ impl ValueRepair {
     }
 
     async fn repair_chunk(&self, chunk: Vec<Located>, round: &Shared<Round>) -> Served<()> {
-        let values = self.read_or_fetch(chunk.clone()).await?;
+        let Some(values) = survive(self.read_or_fetch(chunk.clone()).await)? else {
+            self.cx.tick().await;
+            return Ok(());
+        };
         // What a follower lacks may only have been overwritten.
         if self.cx.with(|replicas, _| replicas.owner(&chunk[0].key).is_some_and(|it| it.group().is_leader())) {
             round.with(|round| round.unfound += values.iter().filter(|value| value.is_none()).count() as u64);

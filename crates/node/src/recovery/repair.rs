@@ -15,7 +15,9 @@ use crate::{
 use oncekv_replication::Surroundings;
 use oncekv_service::Response;
 use oncekv_storage::{DrivePolicy, Duty, Located, Result, Room, Store};
-use oncekv_types::{Format, Generation, Key, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version};
+use oncekv_types::{
+    Error, Format, Generation, Key, Limit, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version,
+};
 use oncekv_wire::{Op, Reply};
 use rand::RngExt;
 use std::{
@@ -68,7 +70,7 @@ impl ValueRepair {
     }
 
     /// With `hurry`, clients are held up elsewhere until this node's copies are done.
-    pub fn on_tick(&self, replicas: &Replicas, env: &mut Env, hurry: bool) {
+    pub fn on_tick(&self, replicas: &Replicas, env: &mut Env, hurry: bool, is_paused: bool) {
         self.state.with(|state| state.former_members.retain(|_, until| env.now.moment < *until));
         self.old_keys.on_tick(env.now.moment);
         let leads = replicas.iter().any(|it| it.group().is_leader() && it.meter().per_second().write_bytes > 0.0);
@@ -83,7 +85,8 @@ impl ValueRepair {
         env.peers.set_lacks_drive(env.store.lacks_drive());
         let is_allowed = env.formats.active() >= Format::SEVENTH;
         let has_peers = replicas.iter().all(|it| it.range().voters().any(|node| node != env.id));
-        env.store.set_drive_policy(DrivePolicy { is_allowed, has_peers, lost_after: Some(env.settings.repair_after) });
+        let lost_after = (!is_paused).then_some(env.settings.repair_after);
+        env.store.set_drive_policy(DrivePolicy { is_allowed, has_peers, lost_after });
         env.store.set_duty(Duty { leads, is_behind, is_repairing, hurry });
     }
 
@@ -162,6 +165,8 @@ impl ValueRepair {
     }
 
     /// Values of one range, from this disk or else from its other members. They must have been located just now.
+    ///
+    /// A gap means that no replica within reach has the value. If one is only too busy, it refuses instead.
     pub async fn read_or_fetch(&self, wanted: Vec<Located>) -> Served<Vec<Option<Value>>> {
         let reading = self.cx.env(|env| env.store.read(wanted.clone()));
         let mut values = match wanted.iter().any(Located::is_on_drive) {
@@ -169,11 +174,18 @@ impl ValueRepair {
             false => self.cx.values(reading).await,
         };
         let Some(first_gap) = values.iter().position(Option::is_none) else { return Ok(values) };
+        let mut is_busy = false;
         for node in self.lenders_in_turn(&wanted[first_gap]) {
             // News of a restart ends the calls to that node, even those that its new process is answering.
             let (boot, mut asked) = (|| self.cx.env(|env| env.peers.vitals(node).map(|vitals| vitals.boot)), None);
             while values.iter().any(Option::is_none) && boot().is_some_and(|boot| asked.replace(boot) != Some(boot)) {
-                survive(self.fetch(node, &wanted, &mut values).await)?;
+                let offer = survive(self.fetch(node, &wanted, &mut values).await)?.flatten();
+                is_busy |= offer == Some(Offer::Perhaps) && !self.cx.env(|env| env.peers.lacks_drive(node));
+            }
+        }
+        for (blob, _) in wanted.iter().zip(&values).filter(|(_, value)| value.is_none()) {
+            if is_busy || self.cx.env(|env| env.store.is_intact_on_drive(blob))? {
+                return Err(Error::Overloaded(Limit::Disk).into());
             }
         }
         Ok(values)

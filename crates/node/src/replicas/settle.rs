@@ -45,7 +45,7 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> EntryTime {
     EntryTime {
         cluster: env.clock.time(),
         unix_ms: if replica.stamps.rules > 0 { env.late_unix_ms() } else { env.today_unix_ms() },
-        skips_tombstones: env.short_index_in(replica.range()).is_some(),
+        skips_tombstones: env.has_full_index_in(replica.range()),
         format_4: (!replica.stamps.covers_format_4).then(|| past_dates::of_deleted(env, replica)),
         resumed,
         run: resumed.map(|_| env.uptime.run().id),

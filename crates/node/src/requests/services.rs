@@ -200,8 +200,11 @@ impl Services {
             Op::ConfirmValues { span, generation } => self.repair.confirm_values(from, &span, generation),
             Op::Report(report) => self.coordination.on_report(from, *report),
             Op::StoreForgotten(folders) => Ok(cluster::store_forgotten(&self.cx, folders).await),
-            Op::Describe => Ok(Reply::Report(Box::new(self.reports.full_report()))),
-            Op::ReportNow => self.reports.report_to(from).await.map(|()| DONE),
+            Op::Describe => self.metrics.probe().await.map(|()| Reply::Report(Box::new(self.reports.full_report()))),
+            Op::ReportNow => {
+                self.metrics.probe().await?;
+                self.reports.report_to(from).await.map(|()| DONE)
+            }
         }
     }
 }

@@ -23,7 +23,7 @@ pub async fn expire_tombstones_forever(cx: Cx) -> Served<()> {
     let mut walk_at = cx.now() + FIRST_WALK_WITHIN.min(keep / WALKS_IN_A_LIFE);
     loop {
         cx.sleep(LOOK_EVERY).await;
-        for span in led_spans(&cx, |own, env| env.short_index_in(own.range()).is_some()) {
+        for span in led_spans(&cx, |own, env| env.has_full_index_in(own.range())) {
             survive(erase_all(&cx, span, |_| true).await)?;
         }
         if let Some(past_unix_ms) = cx.env(|env| env.calendar.past_unix_ms()).filter(|_| cx.now() >= walk_at) {

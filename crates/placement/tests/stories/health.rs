@@ -275,3 +275,32 @@ fn an_outage_names_the_voter_that_died_while_another_member_was_suspended() {
     assert_eq!((status.health, &*status.unavailable[0].waits_for), (Health::Unavailable, &["n1".to_owned()][..]));
     assert!(status.unavailable[0].lacks_voters);
 }
+
+#[test]
+fn a_dead_node_that_a_range_still_names_is_not_healthy_though_three_others_have_it() {
+    let mut story = Story::new(4);
+    let mut report = range(1, Span::all(), 1, &[0, 1, 2, 3]);
+    (report.route.range.members[3].role, report.lagging) = (Role::Suspended, vec![id(3)]);
+    story.reporters[0].set_range(report);
+    story.second(&[0, 1, 2]);
+    let status = story.status();
+    assert_eq!((status.health, status.ranges_at_risk, status.nodes[3].replicas), (Health::Degraded, 0, 1));
+}
+
+#[test]
+fn a_node_that_is_down_may_have_any_range_that_does_not_serve() {
+    let story = Story::new(5);
+    let lower = range(1, Span { start: Key::default(), end: Key::new(Space::User, "m") }, 1, &[0, 1, 2]).route;
+    // The range may have moved since node 0 last heard of it.
+    for (route, replicas) in [(lower, [1, 2, 2, 2, 0]), (everything().route, [1, 1, 1, 1, 0])] {
+        let mut routes = RouteTable::default();
+        routes.learn(&route);
+        let reporter = Reporter::new(info(0), BootId(1), Epoch(7));
+        let reports = vec![
+            reporter.full_report(story.metrics[0].clone()),
+            story.reporters[4].full_report(story.metrics[4].clone()),
+        ];
+        let status = status_from_reports(settings(), &routes, (0..5).map(info).collect(), reports);
+        assert_eq!(Vec::from_iter(status.nodes.iter().map(|node| node.replicas)), replicas);
+    }
+}

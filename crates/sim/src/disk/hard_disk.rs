@@ -76,6 +76,7 @@ impl HardDisk {
                 };
                 return Done::Listed(self.files.iter().map(info).collect());
             }
+            DriveJob::Check => {}
             DriveJob::SetLabel(label) => self.label = *label,
         }
         Done::Ok

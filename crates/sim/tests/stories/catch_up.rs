@@ -479,3 +479,28 @@ fn a_node_that_was_suspended_or_emptied_has_its_vote_and_the_values_once_it_no_l
         });
     }
 }
+
+#[test]
+fn a_node_still_counts_as_catching_up_while_its_last_range_elects_a_leader() {
+    tell(Shape::default(), |cluster| {
+        let [leader, other, away] = members(cluster, "draft");
+        let range = crate::reshaping::range_of(cluster, "draft").id;
+        let withhold = |cluster: &mut Cluster, is_withheld: fn(&Body) -> bool| {
+            cluster.script.censor = Some(Box::new(move |_, to, message| {
+                to == away && matches!(message, Message::Group(it) if it.range == range && is_withheld(&it.body))
+            }));
+        };
+        cluster.kill(away);
+        withhold(cluster, |body| matches!(body, Body::Append { .. }));
+        cluster.put(leader, "draft", 1000).unwrap();
+        cluster.start(away);
+        cluster.sleep(secs(5));
+        withhold(cluster, |body| matches!(body, Body::Append { .. } | Body::Heartbeat { .. }));
+        cluster.kill(leader);
+        assert!(!cluster.run_until(secs(2), |cluster| !cluster.metrics(away).is_catching_up));
+        assert!(cluster.metrics(away).ready);
+        cluster.script.censor = None;
+        cluster.start(leader);
+        cluster.put(other, "draft", 1000).ok();
+    });
+}

@@ -1,9 +1,9 @@
 //! Hard disks beside the flash, which hang, go away, are lost and return.
 
-use crate::{fill, members, tell, version};
+use crate::{changes::reader_of, fill, members, tell, version};
 use oncekv_service::{Health, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, Trouble, ms, secs};
-use oncekv_types::{DriveState, Error, Form, Key, NodeId, Space};
+use oncekv_types::{DriveState, Error, Form, Key, Limit, NodeId, Space, Write, repair_paused_key};
 use oncekv_wire::{Body, Message, Op};
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
@@ -416,5 +416,100 @@ fn recover_takes_back_the_values_of_a_lost_drive_that_has_returned() {
         cluster.accept_losses_of(&plan.rescues);
         get_all(cluster, 0);
         [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+    });
+}
+
+#[test]
+fn the_status_knows_at_once_of_a_drive_that_has_gone_or_hangs() {
+    for trouble in [Trouble::Unmounted, Trouble::Hangs] {
+        tell(cold(3, secs(600)), |cluster| {
+            put_cold_values(cluster, KEYS);
+            let [leader, other, lacking] = members(cluster, &Load::key(0));
+            cluster.shape.drives.probe_every = secs(10);
+            cluster.sleep(secs(2));
+            cluster.trouble_drive(lacking, 0, Some(trouble));
+            let status = cluster.status(leader).unwrap();
+            assert!(status.health == Health::Degraded && status.nodes.iter().all(|it| it.up), "{status:?}");
+            assert!(!status.nodes[leader].safe_to_stop && !status.nodes[other].safe_to_stop);
+            cluster.shape.drives.probe_every = secs(1);
+        });
+    }
+}
+
+#[test]
+fn no_other_node_may_stop_from_the_moment_that_a_drive_is_replaced_until_its_values_are_back() {
+    let mut shape = cold(3, secs(600));
+    shape.settings.range_max_bytes = 64 << 10;
+    tell(shape, |cluster| {
+        put_cold_values(cluster, KEYS);
+        cluster.sleep(secs(20));
+        cluster.script.censor = Some(Box::new(|_, _, it| matches!(it, Message::Call { op: Op::Fetch(_), .. })));
+        let blank = cluster.blank_drive();
+        cluster.lose_drive(2, 0, blank);
+        for _ in 0..100 {
+            let status = cluster.status(0).unwrap();
+            assert!(status.health != Health::Healthy && !status.nodes[0].safe_to_stop, "{status:?}");
+            cluster.sleep(ms(50));
+        }
+        cluster.script.censor = None;
+    });
+}
+
+#[test]
+fn a_get_that_finds_every_drive_busy_is_refused_for_that() {
+    tell(cold(3, secs(600)), |cluster| {
+        put_cold_values(cluster, KEYS);
+        cluster.nodes().for_each(|node| cluster.trouble_drive(node, 0, Some(Trouble::Busy)));
+        let get = |number| cluster.get(number % 3, &Load::key(number % KEYS)).err();
+        let mut refusals = Vec::from_iter((0..200).filter_map(get));
+        refusals.dedup();
+        assert_eq!(refusals, [Error::Overloaded(Limit::Disk)]);
+    });
+}
+
+#[test]
+fn a_drive_is_waited_for_while_repair_is_paused() {
+    tell(cold(3, secs(8)), |cluster| {
+        put_cold_values(cluster, KEYS);
+        let pause = |cluster: &mut Cluster, bytes| {
+            let write = Write { key: repair_paused_key(), ..Cluster::write_of("-", bytes) };
+            cluster.call(0, Request::Write(write)).unwrap();
+        };
+        pause(cluster, Some("".into()));
+        unmount(cluster, 1);
+        cluster.sleep(secs(20));
+        assert_eq!(cluster.drives(1)[0].state, DriveState::Away);
+        pause(cluster, None);
+        cluster.sleep(secs(3));
+        assert_eq!(cluster.drives(1)[0].state, DriveState::Lost);
+    });
+}
+
+#[test]
+fn a_flash_that_waits_for_its_drive_ends_neither_readers_points_nor_the_wait_for_its_node() {
+    let mut shape = cold_behind_tiny_flash(secs(600));
+    shape.settings.range_max_bytes = 1 << 20;
+    tell(shape, |cluster| {
+        cluster.kill(2);
+        fill(cluster, 0, 0..600, 20_000);
+        let mut reader = reader_of(cluster, "ada/");
+        cluster.shape.drives.job_time = ms(1000)..ms(1100);
+        cluster.start(2);
+        let mut was_short = false;
+        for round in 0..150 {
+            for number in 0..20 {
+                let write = cluster.write(&format!("notes/{}", (round * 20 + number) % 400), Some(800));
+                cluster.submit(0, Request::Write(write));
+            }
+            let write = cluster.write("ada/draft", (round % 2 == 0).then_some(10));
+            cluster.submit(0, Request::Write(write));
+            was_short |= cluster.run_until(ms(200), |cluster| cluster.index_is_short(2));
+            cluster.sleep(ms(100));
+            cluster.pass(0, &mut reader).unwrap();
+            let metrics = cluster.metrics(2);
+            assert!(metrics.is_catching_up || metrics.replicas_recovering == 0, "{metrics:?}");
+        }
+        assert!(was_short);
+        cluster.shape.drives.job_time = ms(2)..ms(20);
     });
 }

@@ -4,7 +4,7 @@ mod broken_links;
 mod lost_zones;
 
 use crate::{fill, members, members_of, tell, time_to_write, version};
-use oncekv_service::{NodeStatus, Order, Request};
+use oncekv_service::{Health, NodeStatus, Order, Request};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Epoch, Key, Space};
 use oncekv_wire::Message;
@@ -236,5 +236,17 @@ fn ranges_are_not_merged_beyond_the_limit_of_any_member() {
         }
         cluster.sleep(secs(60));
         assert_eq!(ids(cluster), before);
+    });
+}
+
+#[test]
+fn no_other_node_may_stop_beside_a_stalled_disk_that_no_client_writes_to() {
+    tell(Shape::default(), |cluster| {
+        let [leader, other, stalled] = members(cluster, "draft");
+        cluster.sleep(secs(40));
+        cluster.machines[stalled].stalled_until = cluster.now + secs(5);
+        let status = cluster.status(leader).unwrap();
+        assert!(status.health == Health::Degraded && status.nodes.iter().all(|it| it.up), "{status:?}");
+        assert!(!status.nodes[leader].safe_to_stop && !status.nodes[other].safe_to_stop);
     });
 }

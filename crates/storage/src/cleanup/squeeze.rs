@@ -82,7 +82,12 @@ pub struct Figures {
 
 impl Figures {
     pub fn is_short(&self) -> bool {
-        self.room_bytes < self.reserve_bytes / 2
+        self.is_short_with(0)
+    }
+
+    /// Whether it would be, with so much more room.
+    pub fn is_short_with(&self, more_bytes: i64) -> bool {
+        self.room_bytes + more_bytes < self.reserve_bytes / 2
     }
 
     /// Whether its outdated rows may soon be what keeps puts out.
@@ -193,6 +198,11 @@ impl Squeeze {
     /// Whether a merge is under way, or begins with the next tick.
     pub fn is_merging(&self, index: Figures) -> bool {
         self.relief.is_some() || (self.needs_room(index) && self.is_worth_merging(index))
+    }
+
+    /// The same, if none has ended since the index became short.
+    pub fn awaits_first_merge(&self, index: Figures) -> bool {
+        self.is_merging(index) && self.merged_bytes < Some(self.changed_bytes_when_roomy)
     }
 
     fn is_worth_merging(&self, index: Figures) -> bool {

@@ -134,6 +134,10 @@ impl Drives {
         self.accounts.iter().filter_map(|drive| Some((drive.known.number, drive.mount?.id))).collect()
     }
 
+    pub fn mounts_up(&self) -> impl Iterator<Item = MountId> {
+        self.accounts.iter().filter(|drive| drive.state() == DriveState::Up).filter_map(|drive| Some(drive.mount?.id))
+    }
+
     /// Looks at what is mounted. Returns whether a drive has been lost.
     pub fn look(&mut self, disk: &dyn Disk, cx: &mut Context) -> bool {
         let wanted =
@@ -249,9 +253,11 @@ impl Drives {
         self.accounts.iter_mut().for_each(|drive| drive.tend(self.folder, removal, self.policy.has_peers, cx));
     }
 
-    /// Whether any is away or lost, and not just about to be up.
+    /// Whether any is away or lost, and not just about to be up. So is a listed one that it can't use, as after a loss of the flash.
     pub fn lack_one(&self, now: Moment) -> bool {
         self.accounts.iter().any(|drive| drive.state() != DriveState::Up && !drive.is_starting(now))
+            || (self.policy.is_allowed
+                && self.unused_paths().any(|path| self.problem_at(path) != DriveProblem::Starting))
     }
 
     pub fn are_starting(&self, now: Moment) -> bool {

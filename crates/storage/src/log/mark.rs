@@ -6,7 +6,8 @@
 //!
 //! It is written beside the batches. Only those who have no peer to remind them of a lost batch wait for it.
 //!
-//! A stall shows in the log's batches, but an idle node has none. So a mark is also written as a *probe*, when some other job is overdue.
+//! A stall shows in the log's batches, but an idle node has none. So a mark is also written when some other job is overdue,
+//! and for each [probe](crate::probe).
 
 use super::{Log, Lsn};
 use crate::{
@@ -31,6 +32,8 @@ pub fn blocks() -> [Region; 2] {
 pub struct Mark {
     has_file: bool,
     written: usize,
+    /// What that count has to reach, though nothing new is synced.
+    demanded: usize,
     batch: u64,
     next_at: Moment,
     /// What the one on its way covers, and the last that is durable.
@@ -78,12 +81,22 @@ impl Mark {
         }
     }
 
+    /// Has one written that begins after this call.
+    pub fn demand_write(&mut self) {
+        self.demanded = self.written + usize::from(self.running.is_some()) + usize::from(self.has_file);
+    }
+
+    pub fn owes_write(&self) -> bool {
+        self.written < self.demanded
+    }
+
     pub fn probing_since(&self) -> Option<Moment> {
         self.probing_since
     }
 
     pub fn flush(&mut self, now: Moment, log: &Log, jobs: &mut Jobs) {
-        if (self.awaited <= self.marked(log) && self.probing_since.is_none()) || self.running.is_some() {
+        let is_due = self.awaited > self.marked(log) || self.probing_since.is_some() || self.owes_write();
+        if !is_due || self.running.is_some() {
             return;
         }
         (self.batch, self.next_at, self.running) = (log.journal().synced().batch, now + EVERY, Some(log.synced()));

@@ -121,6 +121,19 @@ impl Store {
         self.log.waiting_since()
     }
 
+    /// Once [`Store::probed`] reaches the result, the metrics show whatever was wrong with a device before this call.
+    pub fn request_probe(&mut self) -> u64 {
+        self.probes.request(self.now)
+    }
+
+    pub fn probed(&self) -> u64 {
+        self.probes.finished()
+    }
+
+    pub fn is_probe_overdue(&self) -> bool {
+        self.probes.is_overdue(self.now)
+    }
+
     pub fn is_stalled(&self) -> bool {
         let mut waits =
             [self.log.waiting_since(), self.cleanup.blocked_since(), self.mark.probing_since()].into_iter().flatten();

@@ -48,6 +48,11 @@ impl Store {
         self.cold.drives.lack_one(self.now)
     }
 
+    /// Whether one is about to be up, for all that is known.
+    pub fn awaits_drive(&self) -> bool {
+        self.cold.drives.are_starting(self.now)
+    }
+
     /// How many reads for clients are ahead of one of these blobs, on the busiest of their drives. `None` if it needs no drive.
     pub fn reads_ahead_of<'a>(&self, blobs: impl IntoIterator<Item = &'a Located>) -> Option<u32> {
         let on_disk = blobs.into_iter().filter(|blob| self.reads.recent(blob.version).is_none());
@@ -58,6 +63,13 @@ impl Store {
     /// Whether the blob is among the [`Store::away_bytes`].
     pub fn is_on_away_drive(&self, blob: &Located) -> bool {
         blob.drive().and_then(|number| self.cold.drives.get(number)).is_some_and(Account::is_away)
+    }
+
+    /// Whether the blob is still live on a drive that is up, and has failed no check. If a read gave nothing, the drive was busy.
+    pub fn is_intact_on_drive(&self, blob: &Located) -> Result<bool> {
+        let is_intact = |now: Located| now.version == blob.version && now.is_on_drive() && !now.needs_repair();
+        let record = self.view().item(&blob.key)?.filter(|_| !self.is_unreachable(blob.place()));
+        Ok(record.is_some_and(|record| record.locate_all(&blob.key).any(is_intact)))
     }
 
     /// Whether all its blobs can be read here, for all that is known. Only then may anything be built on them.

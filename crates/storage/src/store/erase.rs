@@ -5,6 +5,7 @@
 //! | In a block that a live blob shares | That blob moves |
 //! | In extents that a pin, the last checkpoint or a read still holds | The pin breaks; the others are waited for |
 //! | In a blob that was written ahead, and whose entry has not come | It is given up |
+//! | In the place of a live blob, as in an old copy of its file | That blob has failed its check, and its repair is waited for |
 //! | In free blocks | They are punched out |
 //! | On a drive | They are zeroed, or their file is removed. It fails unless every drive is up |
 //! | In the journal | All that replay doesn't need is overwritten |
@@ -36,6 +37,7 @@ use std::{collections::VecDeque, time::Duration};
 const GRACE: Duration = Duration::from_secs(5);
 const STUCK_AFTER: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(50);
+const AWAITS_REPAIR: &str = "a damaged value has to be repaired first; see `oncekv status`";
 /// The log waits while this much of the journal is overwritten.
 const JOURNAL_STEP_BYTES: u64 = 512 << 10;
 
@@ -51,6 +53,8 @@ pub enum Erasing {
 /// In order.
 enum Stage {
     Begun,
+    /// Whether a blob that waits for repair still has blocks. Nobody knows what those hold.
+    FindDamage(Output<Result<bool>>),
     Unpack,
     /// Finds those of a segment's extents that have to move, and locates the next of them.
     Locate(Output<Result<(Unpacking, Vec<Located>)>>),
@@ -91,6 +95,8 @@ pub(super) struct Erasure {
     progress_at: Moment,
     began_at: Option<Moment>,
     failure: Option<String>,
+    /// See [`crate::items::Health::listed_total`]. As of the last look for damage.
+    listed_total: u64,
 }
 
 impl Erasure {
@@ -106,6 +112,7 @@ impl Erasure {
             progress_at: at,
             began_at: None,
             failure: None,
+            listed_total: 0,
         }
     }
 
@@ -148,6 +155,7 @@ impl Store {
             Stage::Unpin(_) | Stage::Sift(_) | Stage::Sifted(_) | Stage::Checkpoint(_) => {
                 "waiting for scans and a checkpoint"
             }
+            Stage::FindDamage(_) => "waiting for the repair of damaged values",
             Stage::Choose | Stage::Wipe(_) => "erasing free blocks",
             Stage::Drives(_) => "erasing the drives",
             Stage::Journal(_) => "erasing the journal",
@@ -194,7 +202,14 @@ impl Store {
                 self.put_off("a damaged index is still being salvaged");
                 stage
             }
-            Stage::Begun => self.begin_pass(Stage::Unpack),
+            Stage::Begun => self.find_damage(),
+            Stage::FindDamage(found) => match found.take()? {
+                true => {
+                    self.put_off(AWAITS_REPAIR);
+                    Stage::Begun
+                }
+                false => self.begin_pass(Stage::Unpack),
+            },
             Stage::Unpack => self.unpack_next_segment(),
             Stage::Locate(output) => self.read_located(output.take()?),
             Stage::Read(_) | Stage::Write(_) => unreachable!("the end of its job moves it on"),
@@ -286,6 +301,13 @@ impl Store {
         self.now - self.erasure.progress_at > STUCK_AFTER
     }
 
+    fn find_damage(&mut self) -> Stage {
+        let view = self.view().clone();
+        let (job, found) = self.jobs.work(Task::Erase, move || view.has_damaged_blocks());
+        (self.erasure.job, self.erasure.listed_total) = (Some(job), self.health.listed_total);
+        Stage::FindDamage(found)
+    }
+
     fn begin_pass(&mut self, stage: Stage) -> Stage {
         let suspects = self.space.segments().iter().filter(|(_, segment)| !segment.is_clean || segment.busy > 0);
         self.erasure.segments = suspects.map(|(id, _)| id).collect();
@@ -321,7 +343,7 @@ impl Store {
             Reading::Ready(_) if left.is_done() => Stage::Unpack,
             Reading::Ready(_) if left.needs_listing() && !self.is_stuck() => Stage::Moved(left),
             Reading::Ready(_) => {
-                self.put_off("a damaged value has to be repaired first; see `oncekv status`");
+                self.put_off(AWAITS_REPAIR);
                 Stage::Moved(left)
             }
         }
@@ -388,6 +410,10 @@ impl Store {
     fn purge_drives(&mut self, steps_before: u64) -> Stage {
         let Purging::UnderWay(steps, obstacle) = self.cold.drives.purge(self.removal(true), &self.space) else {
             self.cold.drives.end_purge(&mut self.space);
+            // The blocks of a blob that has failed since were passed over as live.
+            if self.erasure.listed_total != self.health.listed_total {
+                return Stage::Begun;
+            }
             // A start on a full file system may have left it with holes. Zeros would wait for room, and the log behind them.
             self.reserve_journal();
             return Stage::Journal(0);

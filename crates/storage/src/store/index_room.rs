@@ -9,6 +9,8 @@ use std::time::Duration;
 const STEP_ROW_BYTES: u64 = 512;
 /// A merge keeps one partly used table of each run, so the reserve must hold many tables.
 const TABLES_IN_RESERVE: u64 = 32;
+/// Drives that have taken nothing for this long are not counted on.
+const DRIVES_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Store {
     fn index_figures(&self) -> Figures {
@@ -174,11 +176,27 @@ impl Store {
         self.index_figures().is_short()
     }
 
+    /// Whether it is short only until more blobs have left the flash, as whenever they come faster than the drives take them.
+    fn index_awaits_drives(&self, short_since: Moment) -> bool {
+        let since = self.cold.mover.progress_at.map_or(short_since, |at| at.max(short_since));
+        !self.index_figures().is_short_with(self.room_from_drives_bytes()) && self.now - since <= DRIVES_PATIENCE
+    }
+
+    /// Whether neither a merge, nor the end of the snapshots that keep its old tables, nor the drives will end its shortage.
+    pub fn index_stays_short(&self) -> bool {
+        let figures = self.index_figures();
+        self.room_in_index() == Room::Never
+            && figures.is_short_with(figures.replaced_bytes as i64)
+            && !self.cleanup.squeeze.awaits_first_merge(figures)
+    }
+
     /// For new rows. A checkpoint or a merge often ends a shortage within a moment.
     pub fn room_in_index(&self) -> Room {
         match self.cleanup.squeeze.short_since() {
             _ if !self.index_is_short() => Room::Now,
-            Some(since) if self.now - since > self.settings.stall_after => Room::Never,
+            Some(since) if self.now - since > self.settings.stall_after && !self.index_awaits_drives(since) => {
+                Room::Never
+            }
             _ => Room::Soon,
         }
     }

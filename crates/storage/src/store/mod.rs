@@ -28,6 +28,7 @@ use crate::{
     log::{Log, mark::Mark},
     lookahead::Lookahead,
     model::{Checkpoint, Located, Record},
+    probe::Probes,
     read::{Found, Reading, Reads, Source},
     rewrite::{Copied, Rewrites},
     room::{Prospects, Waiters},
@@ -71,6 +72,7 @@ pub struct Store {
     /// When the first batch was synced that no checkpoint has begun to cover.
     uncovered_since: Option<Moment>,
     checkups: Checkups,
+    probes: Probes,
     /// A checkpoint's changes, while a job puts them in order.
     frozen: Option<Output<Changes>>,
     waiters: Waiters,
@@ -144,6 +146,7 @@ impl Store {
         self.log.start_batches(now, is_behind, &mut self.budget, &mut self.space, &mut self.jobs, look_ahead);
         self.log.ahead.drop_expired(now, &mut self.garbage);
         self.log.ahead.start_piece(self.budget.piece_bytes(), &mut self.jobs);
+        self.probes.flush(now, &mut self.mark, self.cold.drives.mounts_up(), &mut self.jobs);
         self.mark.flush(now, &self.log, &mut self.jobs);
         self.repoint_copies()?;
         self.unshare_lone()?;
@@ -223,6 +226,12 @@ impl Store {
             Task::CopyStrays => self.finish_copying_strays(job, done)?,
             Task::Erase => self.finish_erasure_job(job, done)?,
             Task::Checkup => self.checkups.on_job(done, &mut self.checkpoints)?,
+            Task::Probe => {
+                self.probes.on_drive_checked();
+                if done.into_result().is_err() {
+                    self.look_at_drives();
+                }
+            }
             Task::Squeeze => self.finish_squeeze(done.into_result())?,
             Task::Filter => done.into_result().map(|()| self.index.on_filter())?,
             Task::Drop => done.into_result()?,
@@ -587,6 +596,7 @@ impl Store {
             lacking_bytes: self.checkpoints.has_failed().then(|| self.lacking_bytes()),
             overcommitted_bytes: self.overcommitted_bytes(),
             tiers: self.tiers(flash_capacity_bytes),
+            is_probe_overdue: self.is_probe_overdue().then_some(true),
         }
     }
 }

@@ -190,6 +190,7 @@ impl Store {
             checkpoints: Checkpoints::new(last),
             uncovered_since: None,
             checkups: Default::default(),
+            probes: Default::default(),
             frozen: None,
             erasure: super::Erasure::new(),
             lookahead: Default::default(),

@@ -127,6 +127,7 @@ impl Bays {
                 let info = |(file, len_bytes)| FileInfo { file, len_bytes, backed_bytes: len_bytes };
                 return Done::Listed(lengths.map(info).collect());
             }
+            DriveJob::Check => {}
             DriveJob::SetLabel(label) => platter.label = label,
         }
         Done::Ok

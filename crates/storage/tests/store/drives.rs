@@ -674,6 +674,37 @@ fn a_purge_leaves_no_deleted_value_on_a_drive_and_fails_while_one_is_away() {
 }
 
 #[test]
+fn a_purge_waits_for_the_repair_of_blobs_in_whose_place_an_old_drive_has_dead_ones() {
+    // With no wait, it finds them only during the purge.
+    for seconds in [0, 10] {
+        let mut node = Node::aged(true);
+        let mut old = node.bays(|bays| bays.at("/b").clone());
+        node.overwrite(100);
+        node.wait(2);
+        let current = node.bays(|bays| bays.unmount("/b"));
+        old.files.retain(|file, _| current.files.contains_key(file));
+        node.bays(|bays| bays.mount("/b", old));
+        node.wait(seconds);
+        let failure = "a damaged value has to be repaired first; see `oncekv status`";
+        assert_eq!(node.purge(), Erasing::Failed(failure.into()));
+        node.repair();
+        let live = Vec::from_iter(node.blobs().iter().map(|blob| blob.version));
+        let dead = Vec::from_iter(node.peer.iter().filter(|(it, _)| !live.contains(it)).map(|(_, it)| it.clone()));
+        assert_eq!((node.purge(), node.count_on_drives(&dead)), (Erasing::Finished, 0));
+    }
+}
+
+#[test]
+fn a_node_lacks_the_drives_of_an_earlier_flash() {
+    let mut node = Node::loaded();
+    node.swap_flash(Image { folder_number: 1, ..Image::default() });
+    assert!(node.rig.store.lacks_drive());
+    (10..).zip(PATHS).for_each(|(id, path)| node.bays(|bays| bays.mount(path, Platter::blank(id, DRIVE_BYTES))));
+    node.wait(1);
+    assert!(!node.rig.store.lacks_drive());
+}
+
+#[test]
 fn a_purge_fails_while_a_listed_path_may_have_the_values_of_an_earlier_flash() {
     let mut node = Node::loaded();
     node.swap_flash(Image { folder_number: 1, ..Image::default() });

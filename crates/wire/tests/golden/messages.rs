@@ -420,7 +420,10 @@ fn stamps_and_tombstones() {
 #[test]
 fn vitals_of_a_short_index() {
     let mut golden = Golden::default();
-    golden.record(Vitals { short_index: Some(oncekv_wire::ShortIndex { awaits_merge: true }), ..Vitals::default() });
+    golden.record(Vitals {
+        short_index: Some(oncekv_wire::ShortIndex { awaits_merge: true, is_passing: None }),
+        ..Vitals::default()
+    });
     insta::assert_snapshot!(golden);
 }
 

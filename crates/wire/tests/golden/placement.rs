@@ -11,6 +11,8 @@ pub fn metrics() -> NodeMetrics {
     let requests = RecentRequests { window_ms: 1, by_latency: vec![2], failed: 3, out_of_space: 4 };
     NodeMetrics {
         names_no_peer: None,
+        lacks_values: None,
+        lacks_values_only_in: None,
         has_unconfirmed_rules: None,
         has_undone_rules: None,
         expiry_lag_seconds: None,
@@ -35,6 +37,7 @@ pub fn metrics() -> NodeMetrics {
         delays: None,
         disk: DiskMetrics {
             tiers: None,
+            is_probe_overdue: None,
             capacity_bytes: 1,
             used_bytes: 2,
             available_bytes: 3,
@@ -68,6 +71,7 @@ pub fn status() -> ClusterStatus {
     let [name, host, zone, http_url] = ["n", "h", "z", "u"].map(String::from);
     let node = NodeStatus {
         copies_cut_short: None,
+        possible_replicas: None,
         stand_ins: None,
         flapping: None,
         host_safe_to_stop: None,
@@ -91,6 +95,7 @@ pub fn status() -> ClusterStatus {
     };
     ClusterStatus {
         retiring: None,
+        is_unconfirmed: None,
         stored_bytes: 78,
         ranges_in_too_few_zones: None,
         ranges_uncounted: None,
@@ -171,6 +176,7 @@ pub fn update() -> Box<Update> {
         given_up: vec![NodeId(4)],
         slow: Vec::new(),
         outpaced: Vec::new(),
+        is_repair_paused: None,
     })
 }
 
@@ -295,5 +301,22 @@ fn a_node_s_flash_and_drives() {
     let mut golden = Golden::default();
     let drives = vec![oncekv_types::DriveMetrics { path: "/hdd".into(), live_bytes: 1, ..Default::default() }];
     golden.record(oncekv_types::Tiers { drives, unreachable_bytes: 3, listed_bytes: 2, ..Default::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn doubts_and_pauses() {
+    let mut golden = Golden::default();
+    let disk = DiskMetrics { is_probe_overdue: Some(true), ..DiskMetrics::default() };
+    golden.record(NodeMetrics {
+        lacks_values: Some(true),
+        lacks_values_only_in: Some(vec![RangeId(1)]),
+        disk,
+        ..NodeMetrics::default()
+    });
+    golden.record(NodeStatus { possible_replicas: Some(2), ..NodeStatus::default() });
+    golden.record(ClusterStatus { is_unconfirmed: Some(true), ..ClusterStatus::default() });
+    golden.record(Update { is_repair_paused: Some(true), ..*update() });
+    golden.record(oncekv_wire::ShortIndex { awaits_merge: false, is_passing: Some(true) });
     insta::assert_snapshot!(golden);
 }

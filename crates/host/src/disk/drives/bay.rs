@@ -4,6 +4,7 @@
 
 use super::{
     bad_blocks::BadBlocks,
+    claim::Claim,
     folder::DriveFolder,
     jobs::Device,
     queue::{HUNG_TICKS, Reply},
@@ -38,6 +39,8 @@ pub struct Bay {
     pub path: PathBuf,
     pub is_listed: bool,
     mount: Result<Mounted, Absence>,
+    /// On the last drive here that was given a job.
+    claim: Option<Claim>,
     /// Each with the tick at which it began.
     probes: Vec<(u64, Receiver<Found>)>,
     ticks: u64,
@@ -57,12 +60,16 @@ pub struct Mounted {
 
 impl Bay {
     pub fn new(path: PathBuf, is_listed: bool) -> Self {
-        let (probes, ticks, look_at, earlier_busy) = Default::default();
-        Self { path, is_listed, mount: Err(Absence::Unseen), probes, ticks, look_at, earlier_busy }
+        let (claim, probes, ticks, look_at, earlier_busy) = Default::default();
+        Self { path, is_listed, mount: Err(Absence::Unseen), claim, probes, ticks, look_at, earlier_busy }
     }
 
-    pub fn mounted(&self, id: MountId) -> Option<&Mounted> {
-        self.mount.as_ref().ok().filter(|mounted| mounted.id == id)
+    /// For a job, which shows that the drive is this node's.
+    pub fn claim(&mut self, id: MountId) -> Option<&Mounted> {
+        let mounted = self.mount.as_ref().ok().filter(|mounted| mounted.id == id)?;
+        self.claim.take_if(|claim| claim.name != mounted.device.name);
+        self.claim.get_or_insert_with(|| Claim::new(mounted.device.name));
+        Some(mounted)
     }
 
     pub fn report(&self, limit_bytes: u64) -> Drive {
@@ -148,11 +155,16 @@ impl Mounted {
 
     pub fn submit(&self, job: DriveJob, reply: Reply) {
         let is_get = matches!(job, DriveJob::Read { purpose: Purpose::Get, .. });
+        let (pool, reads_ahead) = match job {
+            _ if is_get => (&self.gets, false),
+            DriveJob::Check => (&self.checks, false),
+            _ => (&self.others, true),
+        };
         if let Some(number) = self.device.queue.admit(is_get, reply) {
-            let (device, pool) = (self.device.clone(), if is_get { &self.gets } else { &self.others });
+            let device = self.device.clone();
             pool.spawn(move || {
                 device.queue.finish(number, device.run(job));
-                if !is_get {
+                if reads_ahead {
                     device.read_ahead_while_idle();
                 }
             });
@@ -206,9 +218,8 @@ impl Prober {
             folder.lock()?;
             let Some(label) = folder.label_on_device()? else { return Ok(None) };
             self.config.iter().try_for_each(|config| check_encrypted(config, path))?;
-            let space = folder.space()?;
             folder.unlock()?;
-            Ok(Some(Device::new(new_mount_id(), folder, label, space, self)))
+            Ok(Some(Device::new(new_mount_id(), folder, label, self)?))
         };
         probe().map_err(|error| Absence::Failed(format!("{error:#}")))?.ok_or(Absence::Unlabelled)
     }

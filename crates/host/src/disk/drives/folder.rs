@@ -3,6 +3,7 @@
 //! Invariant: files are reached only through the open folder, never by its path. So once a drive is unmounted, nothing
 //! can land on the file system beneath it.
 
+use super::claim::DriveName;
 use crate::{
     errors::{if_present, patiently},
     files::{Depth, real},
@@ -82,6 +83,10 @@ impl DriveFolder {
 
     pub fn unlock(&self) -> io::Result<()> {
         self.handle.unlock()
+    }
+
+    pub fn name(&self, label: &Label) -> io::Result<DriveName> {
+        Ok(DriveName { label_id: label.id, inode: self.handle.metadata()?.ino() })
     }
 
     pub fn label(&self) -> io::Result<Option<Label>> {

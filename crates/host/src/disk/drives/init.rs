@@ -1,6 +1,9 @@
 //! Labels a drive, for `oncekv init --drive`. Its node may be running, and takes it within seconds.
 
-use super::folder::{DriveFolder, cold_file};
+use super::{
+    claim::DriveName,
+    folder::{DriveFolder, cold_file},
+};
 use crate::{
     Config,
     disk::{self, StoppedDisk},
@@ -38,7 +41,6 @@ pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {
     let (folder, failed) =
         (DriveFolder::open(path).with_context(|| format!("cannot open {shown}"))?, || format!("cannot read {shown}"));
     let label = folder.label().with_context(failed)?;
-    // The lock can't tell: a node lets go of its drive while that is away.
     if label.filter(|label| label.owner.is_some()).map_or(Ok(false), |label| is_own(config, &label))? {
         ensure!(
             !erase,
@@ -46,6 +48,12 @@ pub fn init_drive(config: &Config, path: &Path, erase: bool) -> Result<bool> {
             config.name
         );
         return Ok(false);
+    }
+    if let Some(label) = label.filter(|label| label.owner.is_some()) {
+        folder
+            .name(&label)
+            .and_then(DriveName::check_unclaimed)
+            .with_context(|| format!("{shown} is left as it is"))?;
     }
     let began = Instant::now();
     let is_busy = |error: &io::Error| error.kind() == ErrorKind::WouldBlock && began.elapsed() < PATIENCE;

@@ -7,6 +7,7 @@ use super::{
     bad_blocks::BadBlocks,
     bay::Prober,
     census::Census,
+    claim::DriveName,
     folder::{DriveFolder, Space, cold_file},
     queue::Queue,
 };
@@ -37,6 +38,7 @@ const PIECE_BYTES: usize = 1 << 20;
 
 pub struct Device {
     pub mount: MountId,
+    pub name: DriveName,
     folder: DriveFolder,
     pub queue: Queue,
     pub label: Mutex<Label>,
@@ -54,9 +56,11 @@ pub struct Device {
 }
 
 impl Device {
-    pub fn new(mount: MountId, folder: DriveFolder, label: Label, space: Space, prober: &Prober) -> Self {
-        Self {
+    pub fn new(mount: MountId, folder: DriveFolder, label: Label, prober: &Prober) -> io::Result<Self> {
+        let space = folder.space()?;
+        Ok(Self {
             mount,
+            name: folder.name(&label)?,
             folder,
             queue: Queue::default(),
             label: label.into(),
@@ -68,10 +72,10 @@ impl Device {
             has_moved: false.into(),
             is_writable: prober.config.is_some(),
             bad_blocks: prober.bad_blocks.clone(),
-        }
+        })
     }
 
-    /// Only gets may run beside another job.
+    /// Only gets and checks may run beside another job.
     pub fn run(&self, job: DriveJob) -> Done {
         self.try_run(job).unwrap_or_else(Done::Failed)
     }
@@ -90,6 +94,7 @@ impl Device {
         let changed = match job {
             DriveJob::Read { regions, purpose } => return self.read_all(&regions, purpose).map(Done::Read),
             DriveJob::List => return self.list().map_err(|error| self.queue.end(format!("listing it: {error}"))),
+            DriveJob::Check => return self.check().map(|()| Done::Ok),
             _ if !self.is_writable => return Err(DiskError::Io("the drive is open only for reading".into())),
             DriveJob::Append(run) => self
                 .append(&run)

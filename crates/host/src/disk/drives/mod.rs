@@ -7,12 +7,13 @@
 //! | `bay` | Watches one path, and has the threads of the drive there |
 //! | `queue`, `bad_blocks` | Deadlines, and gets before other work |
 //! | `jobs`, `ahead` | Reads and writes, and reading ahead |
-//! | `folder`, `census`, `init` | The label and the files |
+//! | `folder`, `census`, `init`, `claim` | The label, the files, and who has them |
 
 mod ahead;
 mod bad_blocks;
 mod bay;
 mod census;
+mod claim;
 mod folder;
 mod init;
 mod jobs;
@@ -110,7 +111,7 @@ impl Drives {
 
     /// `finished` must not call back in here.
     pub fn submit(&self, mount: MountId, job: DriveJob, finished: impl FnOnce(Done) + Send + 'static) {
-        match self.shared.state.lock().bays.iter().find_map(|bay| bay.mounted(mount)) {
+        match self.shared.state.lock().bays.iter_mut().find_map(|bay| bay.claim(mount)) {
             Some(mounted) => mounted.submit(job, Box::new(finished)),
             None => finished(Done::Failed(DiskError::Away("its mount has ended".into()))),
         }
