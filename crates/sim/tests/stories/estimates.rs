@@ -39,6 +39,7 @@ type Looks = Vec<(u64, Option<u64>)>;
 fn watch(cluster: &mut Cluster) -> Looks {
     let mut looks = Vec::new();
     loop {
+        let next_at = cluster.now + secs(1);
         let status = cluster.eventually("no status", |cluster| cluster.status(0).ok_or("placement is away".into()));
         if status.health == Health::Healthy {
             assert!(
@@ -51,7 +52,7 @@ fn watch(cluster: &mut Cluster) -> Looks {
         }
         looks.push((cluster.now, status.repair_seconds_left));
         assert!(looks.len() < 600, "it never ends");
-        cluster.sleep(secs(1));
+        cluster.sleep(next_at.saturating_sub(cluster.now));
     }
 }
 
