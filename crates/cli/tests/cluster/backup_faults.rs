@@ -244,7 +244,7 @@ fn parts_that_an_old_node_may_have_left_out_fail_the_backup() {
     relay.set(
         move |line| if line.contains("/v1/status") { Verdict::Answer(200, status.clone()) } else { Verdict::Pass },
     );
-    cluster.run(&line).fails_with("a format before 6");
+    cluster.run(&line).fails_with("a format before 7");
 }
 
 #[test]

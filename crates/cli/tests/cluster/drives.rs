@@ -147,7 +147,7 @@ fn a_lone_node_keeps_its_values_while_drives_are_added_exchanged_and_removed() {
 }
 
 #[test]
-fn a_node_of_the_first_format_takes_drives_once_its_upgrade_is_finished() {
+fn a_node_of_the_first_format_takes_drives() {
     let mut cluster = start_on_sample(include_bytes!("../formats/1.tar.gz"));
     let sample = |cluster: &Cluster| {
         let lines = cluster.node(1).get("/v1/scan?prefix=small/").lines();
@@ -156,8 +156,6 @@ fn a_node_of_the_first_format_takes_drives_once_its_upgrade_is_finished() {
     let before = sample(&cluster);
     cluster.stop();
     cluster.try_start(&format!("--drives 1 --set range.max_size=64MiB {SMALL}")).unwrap();
-    assert!(drives(&cluster.node(1).get("/v1/status").json()).is_empty());
-    cluster.run("finish-upgrade").text();
     cluster.until_status("the drive is up", |status| drives(status) == ["n1-drive1 up"]);
     load(&cluster);
     assert!(cold_files(&cluster, "data/n1-drive1") > 0);
