@@ -70,7 +70,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [A salvage that fits in the reserve](salvage-in-the-reserve.md) | Sums in buckets find the few rows that have to be written |
 | [Unseen damage](unseen-damage.md) | `verify` covers all that a restart needs, and deleted files are copied back |
 | [Gaps](gaps.md) | A range stops when most of its journals have lost synced entries |
-| [Damaged bases](damaged-bases.md) | The first delta waits until every member has its base |
+| [Damaged bases](damaged-bases.md) | A delta needs a base that every member has, or that a majority has just checked |
 
 ## Replication
 
@@ -110,6 +110,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Lost zones](lost-zones.md) | When a repair waits for the operator, how full it may make a disk, and hot ranges meanwhile |
 | [Losing a zone at the peak](zone-cut.md) | Separate machines in three zones, of which one is cut off under load |
 | [Pacing](pacing.md) | Queues and copies follow the disk's measured speed. Its figures are of release 0.1.0, and **superseded** |
+| [Copies from a late source](copy-windows.md) | A window for each peer, which grows while chunks spend their time there |
 | [Catching up under load](catch-up-pace.md) | A node that is behind gets all spare speed, and leads nothing |
 | [Repair in an hour](repair-pace.md) | Senders get slots by what they owe, receivers a third of their clients' writes, and peers are gathered afterwards |
 | [The time left](estimates.md) | Leaders count the bytes that a member has missed |

@@ -66,8 +66,8 @@ pub use network::{Conditions, Cut};
 pub use readers::Reader;
 pub use script::Script;
 pub use seeds::{
-    Failure, Summary, has_crowding, has_drives, has_front_ends, has_lasting_fault, has_missed_moves, has_old_witness,
-    has_recovery, has_rollbacks, has_two_sites, logger, run, run_many,
+    Failure, Summary, has_crowding, has_drives, has_front_ends, has_hidden_damage, has_lasting_fault, has_missed_moves,
+    has_old_witness, has_recovery, has_rollbacks, has_two_sites, logger, run, run_many,
 };
 pub use shape::Shape;
 pub use torn::run as run_index;

@@ -2,8 +2,8 @@
 
 use clap::Parser;
 use oncekv_sim::{
-    has_crowding, has_drives, has_front_ends, has_lasting_fault, has_missed_moves, has_old_witness, has_recovery,
-    has_rollbacks, has_two_sites, logger, run_many, secs,
+    has_crowding, has_drives, has_front_ends, has_hidden_damage, has_lasting_fault, has_missed_moves, has_old_witness,
+    has_recovery, has_rollbacks, has_two_sites, logger, run_many, secs,
 };
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
@@ -37,6 +37,9 @@ struct Options {
     /// Of those, run only the ones with long rows on full disks
     #[arg(long)]
     crowding: bool,
+    /// Of those, run only the ones in which a disk's values are damaged unnoticed while a node lags
+    #[arg(long)]
+    hidden_damage: bool,
     /// Of those, run only the ones in which a node misses moves between ranges
     #[arg(long)]
     missed_moves: bool,
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
             .filter(|&seed| !options.sites || has_two_sites(seed))
             .filter(|&seed| !options.drives || has_drives(seed))
             .filter(|&seed| !options.missed_moves || has_missed_moves(seed))
+            .filter(|&seed| !options.hidden_damage || has_hidden_damage(seed))
             .filter(|&seed| !options.crowding || has_crowding(seed))
             .filter(|&seed| !options.recoveries || has_recovery(seed))
             .filter(|&seed| !options.rollbacks || has_rollbacks(seed))

@@ -75,6 +75,11 @@ pub fn has_missed_moves(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == MISSED_MOVES && seed.is_multiple_of(2) && !is_in_oldest_format(seed)
 }
 
+/// Whether one disk's values are damaged unnoticed while a node lags.
+pub fn has_hidden_damage(seed: u64) -> bool {
+    draw(&mut Dice::new(seed)).1 == 7
+}
+
 /// Whether it crowds the disks with long rows.
 pub fn has_crowding(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == CROWDING
