@@ -1,4 +1,4 @@
-# After a stall, a node stays behind while saves take all of the disks (open)
+# After a stall, a node stays behind while saves take all of the disks
 
 **Found** while [failed saves](saturated-cluster-fails-saves.md) were traced. Release 0.6.0 has it too.
 
@@ -16,6 +16,21 @@ So the node stays backlogged, and no leader hands over to one that is.
 | Commits four entries for each five that the follower takes, judged at each tick | It was level after 8 s, but saves fell to a fifth for 2 s |
 
 Even when level, the node led nothing. So there is a second cause: on saturated disks every follower counts as backlogged, and a leader that doesn't won't hand over to one (`carry_out` in `node/replicas/steer.rs`).
-One node led nothing there before any stall. A fix needs credits for each write, not for each tick, and a hand-over to a backlogged node that is level.
+One node led nothing there before any stall.
 
-**Test.** `a_node_whose_disk_has_stalled_leads_again_though_a_fixed_crowd_saturates_the_disks`, which is expected to fail.
+**Fix.** Once a follower has trailed a saturated leader for 1.5 s, each write takes a credit, and the follower earns seven for each ten entries that it takes (`node/env/credits.rs`). That ends when it is level.
+A saturated leader then hands over to it, though it is backlogged. Both are needed: with credits alone it was level after 20 s and led nothing, and with the hand-over alone it stayed behind.
+
+| In the simulator, after a stall of 3 s | It leads again after, s |
+|---|---|
+| Eight credits for ten, and none while the follower's node copies any range | 14 to 34, in 6 seeds. Ranges split while it lags, and each new one counts as a copy |
+| Whether or not it copies others, in the ranges whose log it follows | 12 to 30, in 12 seeds |
+| **Seven for ten** | 12 to 22, in the same 12 |
+
+Three real nodes with disks of 20 MiB/s had a fixed crowd of 48, and one stood still for 3 s. Before, it led nothing 35 s later, in one run. Now it led again within 10 s, in two. All three runs stored 20 MB a second before and afterwards.
+
+**Cost.** On those nodes, saves fell by 10 to 15% for 5 s, and the worst second's p99 was 1.7 to 2.0 s, against 1.2 s. In the simulator, the worst 2 s had a third to two thirds of the saves.
+
+**Still open.** A node that *copies* its ranges gets no such help, so a refill on saturated disks is as slow as it was.
+
+**Test.** `a_node_whose_disk_has_stalled_leads_again_though_a_fixed_crowd_saturates_the_disks`.

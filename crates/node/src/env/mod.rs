@@ -4,6 +4,7 @@ mod calendar;
 mod callers;
 mod change_waiters;
 mod clock;
+pub mod credits;
 mod folders;
 mod heard_progress;
 mod index_room;
@@ -87,6 +88,7 @@ pub struct Env {
     /// says that the range had no leader that answered.
     pub located: BTreeSet<(Key, bool)>,
     pub waits: Waits,
+    pub credits: credits::Credits,
     pub past_dates: past_dates::PastDates,
     pub formats: FormatKeeper,
     unstored_formats: Option<Formats>,
@@ -140,6 +142,7 @@ impl Env {
             read_rounds: ReadRounds::default(),
             located: BTreeSet::new(),
             waits: Waits::default(),
+            credits: Default::default(),
             past_dates,
             formats,
             unstored_formats,

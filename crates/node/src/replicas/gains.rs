@@ -3,7 +3,7 @@
 //! All ranges' entries take one line to a follower. While that works off an outage, each range by itself moves in fits.
 
 use super::Replica;
-use crate::env::Env;
+use crate::env::{Env, credits::Rates};
 use oncekv_types::NodeId;
 use std::collections::BTreeMap;
 
@@ -26,6 +26,11 @@ impl Gains {
                 *sums = (sums.0 + taken as f64, sums.1 + committed as f64);
             }
         }
+    }
+
+    pub fn rates(&self, node: NodeId) -> Option<Rates> {
+        let &(taken, committed) = self.0.get(&node)?;
+        Some(Rates { taken: taken * (1.0 - FADE), committed: committed * (1.0 - FADE) })
     }
 
     /// Ends the tick, and returns those that are gaining.

@@ -507,6 +507,11 @@ impl Group {
         self.followers.is_near(&self.raft, node, around)
     }
 
+    /// Whether it follows the log, and doesn't [keep up](Self::keeps_up).
+    pub fn trails(&self, node: NodeId, around: &impl Surroundings) -> bool {
+        self.is_sound(node, around) && self.state_of(node, around).is_none()
+    }
+
     /// Whether it follows the log, and is not [near](Self::is_near).
     pub fn is_far_behind(&self, node: NodeId, around: &impl Surroundings) -> bool {
         self.is_sound(node, around) && !self.is_near(node, around)
@@ -523,7 +528,7 @@ impl Group {
     }
 
     /// Whether it would keep up, but that it may be any way behind.
-    pub(crate) fn is_sound(&self, node: NodeId, around: &impl Surroundings) -> bool {
+    pub fn is_sound(&self, node: NodeId, around: &impl Surroundings) -> bool {
         self.followers.is_sound(&self.raft, node, around)
     }
 

@@ -286,9 +286,7 @@ fn disks_that_stall_in_turn_add_little_to_any_put() {
     });
 }
 
-/// An open bug: see `journal/bugs/stalled-node-stays-behind-on-saturated-disks.md`.
 #[test]
-#[should_panic(expected = "it leads only")]
 fn a_node_whose_disk_has_stalled_leads_again_though_a_fixed_crowd_saturates_the_disks() {
     let mut shape = Shape::default();
     (shape.settings.range_max_keys, shape.settings.placement.heavy_load_bytes_per_s) = (50, 1 << 20);

@@ -224,9 +224,12 @@ impl Budget {
 
     /// Whether large writes should keep out of their way. On a saturated disk they wait anyway.
     pub fn spares_small_saves(&self) -> bool {
-        let is_saturated = self.ticked_at < self.saturated_until || self.limits.is_at_a_limit();
         // A piece's worth a second, or few would ever meet a large write.
-        self.small_saves.per_s >= self.settings.least_piece_bytes && !is_saturated
+        self.small_saves.per_s >= self.settings.least_piece_bytes && !self.is_saturated()
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.ticked_at < self.saturated_until || self.limits.is_at_a_limit()
     }
 
     /// How long after a large blob the next of its burst should begin.

@@ -95,6 +95,11 @@ impl Store {
         self.budget.traffic_bytes_per_s() > 0
     }
 
+    /// Whether the disk has lately had all the writes that it can take.
+    pub fn is_saturated(&self) -> bool {
+        self.budget.is_saturated()
+    }
+
     /// Whether batches are being spaced out, to stay under the disk's cap on operations.
     pub fn is_short_of_operations(&self) -> bool {
         !self.budget.thrift().spacing().is_zero()
