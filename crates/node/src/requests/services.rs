@@ -184,6 +184,8 @@ impl Services {
             Op::ListUnapplied { range, after } => {
                 Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))
             }
+            Op::StopReplica(range) => recovery::stops::stop(&self.cx, from, range).await.map(Reply::Stopped),
+            Op::MayResume(stopped) => self.forcing.may_resume(&stopped).map(|()| DONE),
             Op::OpenBatches(span) => recovery::list_open_batches(&self.cx, span).await,
             Op::Whereabouts(to) => Box::pin(moves::whereabouts(&self.cx, to)).await,
             Op::MovesInto { span, first } => Box::pin(recovery::list_moves_into(&self.cx, span, first)).await,
@@ -201,8 +203,11 @@ impl Services {
             Op::ConfirmValues { span, generation } => self.repair.confirm_values(from, &span, generation),
             Op::Report(report) => self.coordination.on_report(from, *report),
             Op::StoreForgotten(folders) => Ok(cluster::store_forgotten(&self.cx, folders).await),
-            Op::Describe => Ok(Reply::Report(Box::new(self.reports.full_report()))),
-            Op::ReportNow => self.reports.report_to(from).await.map(|()| DONE),
+            Op::Describe => self.metrics.probe().await.map(|()| Reply::Report(Box::new(self.reports.full_report()))),
+            Op::ReportNow => {
+                self.metrics.probe().await?;
+                self.reports.report_to(from).await.map(|()| DONE)
+            }
         }
     }
 }

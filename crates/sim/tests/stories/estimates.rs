@@ -39,6 +39,7 @@ type Looks = Vec<(u64, Option<u64>)>;
 fn watch(cluster: &mut Cluster) -> Looks {
     let mut looks = Vec::new();
     loop {
+        let next_at = cluster.now + secs(1);
         let status = cluster.eventually("no status", |cluster| cluster.status(0).ok_or("placement is away".into()));
         if status.health == Health::Healthy {
             assert!(
@@ -51,7 +52,7 @@ fn watch(cluster: &mut Cluster) -> Looks {
         }
         looks.push((cluster.now, status.repair_seconds_left));
         assert!(looks.len() < 600, "it never ends");
-        cluster.sleep(secs(1));
+        cluster.sleep(next_at.saturating_sub(cluster.now));
     }
 }
 
@@ -157,12 +158,15 @@ fn a_catch_up_that_copies_ranges_in_turn_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 16 << 10), return_after_a_minute);
 }
 
+/// Its wrong looks come many at a time, so it takes more seeds.
 #[test]
 fn a_catch_up_of_ranges_that_keep_splitting_is_estimated_to_a_factor_of_two() {
-    assert_in_time(check_estimates(with_many_ranges(3, 16 << 10), NEW_KEYS, BUSY, return_after_a_minute));
+    let runs = watch_runs(12, with_many_ranges(3, 16 << 10), NEW_KEYS, BUSY, return_after_a_minute);
+    assert_few_are_wrong(&runs);
+    assert_in_time(most_seconds(&runs));
 }
 
-/// Its wrong looks come many at a time, so it takes more seeds.
+/// Likewise.
 #[test]
 fn a_catch_up_is_estimated_to_a_factor_of_two_though_new_keys_take_all_of_the_disks() {
     assert_few_are_wrong(&watch_runs(16, with_many_ranges(3, 16 << 10), NEW_KEYS, SATURATED, return_after_a_minute));
