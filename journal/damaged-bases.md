@@ -39,7 +39,9 @@ Whole saves proved to be [a way to collapse](bugs/lagging-member-ends-deltas.md)
 | **Before it proposes, the leader has a majority read the base. It does so for each save, until all members have that base** | Chosen. Replication is unchanged, and checks run side by side. They fall on the two members that are well |
 
 Only the blobs that a member may lack are read. For a tail on a new delta, that is the delta and not its base.
-Each checker remembers the last 100,000 bases that it has checked, so a hand-over changes nothing: the third member can't lead before it has them. After a start, a leader checks every base for a voter that it has not heard since.
+Each checker remembers the last 100,000 bases that it has checked, so a hand-over changes nothing: the third member can't lead before it has them.
+A replica that has started, copied its range, forgotten a check, or seen its members or bounds change may have missed checks. As leader it checks every base, until each voter has shown that it has the log up to then, or has led since (`node/replicas/unproven.rs`).
+A first rule did so only for a voter that had not been heard since the start, and so missed one that is up and lags. The figures below are of that.
 A node of release 0.7.0 knows no such call, and its answer to a fetch may come from memory. So in format 7 such saves are whole, as before.
 
 Nine nodes with disks of 2 MiB/s took 680 autosaves a second, and three of them, or one, stood still for 30 s. Each row is one run on two cores of a busy machine. The new builds are debug builds.
@@ -54,6 +56,3 @@ Nine nodes with disks of 2 MiB/s took 680 autosaves a second, and three of them,
 | | Windows and checks | 0 | 0 | 0.5 | 15; 0.32 |
 
 While the one node was away, a save wrote 13 KiB and took 0.66 reads, against 22 KiB and 0.18. Its CPU time stayed at 2.3 ms. All 1,115 random runs of hidden damage passed, of seeds 0 to 16,999.
-
-**What is weaker than whole saves.** A leader may not know that a base was only checked: if it has restarted or joined the range since, and the lagging member has been up meanwhile, or if it has checked 100,000 others since.
-It then builds on that base without a check. A save is lost only if one copy is also damaged in that time, and the other's node goes away before the member has caught up.

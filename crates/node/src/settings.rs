@@ -1,7 +1,7 @@
 //! A node's limits. The defaults follow from its disk's capacity alone.
 
 use oncekv_types::{Key, NodeInfo, Space, Value};
-use std::time::Duration;
+use std::{num::NonZeroUsize, time::Duration};
 
 const MIB: u64 = 1 << 20;
 
@@ -41,6 +41,8 @@ pub struct Settings {
     pub waiting_bytes: u64,
     /// Of how many of the latest entries it can tell other nodes how they ended.
     pub remembered_fates: usize,
+    /// How many of the bases that it has checked it remembers, in about 100 bytes each.
+    pub remembered_checks: NonZeroUsize,
     /// The values in one message, unless a single one is larger.
     pub message_bytes: u64,
     /// A batch that moves or copies this much between ranges on the same nodes takes a checkpoint, and writes no value.
@@ -126,6 +128,7 @@ impl Settings {
             changed_keys_bytes: (capacity_bytes / 256).clamp(8 * MIB, 128 * MIB),
             waiting_bytes: 128 * MIB,
             remembered_fates: 50_000,
+            remembered_checks: NonZeroUsize::new(100_000).expect("it is not zero"),
             message_bytes: MIB,
             borrow_from_bytes: MIB,
             step_keys: 1000,

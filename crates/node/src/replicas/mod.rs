@@ -69,6 +69,7 @@ pub mod tick;
 pub mod tombstones;
 pub mod trail;
 pub mod unapplied_moves;
+mod unproven;
 mod versions;
 mod watchers;
 mod write;

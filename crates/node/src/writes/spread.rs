@@ -4,7 +4,7 @@
 //! like a whole value, it outlives earlier damage to one disk together with one node's absence. See `journal/damaged-bases.md`.
 //!
 //! A base that has been built on has spread to all members, unless it was checked instead. Whoever has checked one remembers
-//! that, and no other member can lead before it has the base too.
+//! that, and no other member can lead before it has the base too. A leader that may have missed checks makes them for every base.
 
 use crate::{
     cx::Cx,
@@ -19,14 +19,12 @@ use lru::LruCache;
 use oncekv_replication::Surroundings;
 use oncekv_types::{Format, Key, LogIndex, NodeId, RangeId, Version};
 use oncekv_wire::Op;
-use std::{cmp::Reverse, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 /// A save waits this long for a base that was just written to reach the last member.
 const SPREAD_PATIENCE: Duration = Duration::from_millis(30);
 /// A whole value costs a node that is only busy more than the wait does.
 const CHECK_PATIENCE: Duration = Duration::from_secs(2);
-/// About 10 MB.
-const MOST_REMEMBERED: NonZeroUsize = NonZeroUsize::new(100_000).unwrap();
 
 pub struct Spread {
     cx: Cx,
@@ -38,7 +36,8 @@ pub struct Spread {
 
 impl Spread {
     pub fn new(cx: Cx, repair: Arc<ValueRepair>, memory: Arc<Memory>) -> Self {
-        Self { cx, repair, memory, checked: Shared::new(LruCache::sparse(MOST_REMEMBERED)) }
+        let checked = Shared::new(LruCache::sparse(cx.env(|env| env.settings.remembered_checks)));
+        Self { cx, repair, memory, checked }
     }
 
     /// For a follower's guess.
@@ -51,15 +50,14 @@ impl Spread {
 
     /// For the leader, which has applied these blobs of the key. Each comes with whether something is built on it already.
     pub async fn allows(&self, range: RangeId, key: &Key, bases: &[(Version, bool)]) -> bool {
-        let unspread = self.cx.with(|replicas, env| {
+        let unspread = self.cx.with(|replicas, _| {
             let own = replicas.get(range)?;
-            // An earlier process may have checked bases for a member that has been away ever since.
-            let remembers = own.range().voters().all(|node| env.peers.has_ever_answered(node));
-            let applied = own.group().applied().index;
+            let (applied, unknown_until) = (own.group().applied().index, own.unknown_checks_until());
             self.checked.with(|checked| {
                 let in_doubt = |&(base, is_built_on): &(Version, bool)| match checked.peek(&base) {
                     Some(&(of, by)) => Some((base, if of == range { by } else { applied })),
-                    None => (!is_built_on || !remembers).then_some((base, applied)),
+                    None if is_built_on => unknown_until.map(|by| (base, by)),
+                    None => Some((base, applied)),
                 };
                 Some(Vec::from_iter(bases.iter().filter_map(in_doubt)))
             })
@@ -113,8 +111,10 @@ impl Spread {
         let (range, last) = end.ok_or(Fail::Lost)?;
         self.checked.with(|checked| {
             for &base in bases {
-                if checked.get(&base).is_none_or(|&(of, _)| of != range) {
-                    checked.put(base, (range, last));
+                if checked.get(&base).is_none_or(|&(of, _)| of != range)
+                    && let Some((_, (of, by))) = checked.push(base, (range, last))
+                {
+                    self.cx.with(|replicas, _| replicas.note_forgotten_check(of, by));
                 }
             }
         });

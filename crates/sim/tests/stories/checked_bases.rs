@@ -6,7 +6,7 @@ use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{Format, Item};
 use oncekv_wire::{Lane, Message, Op};
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, num::NonZeroUsize, rc::Rc};
 
 const SIZE_BYTES: usize = 40_000;
 
@@ -19,6 +19,14 @@ pub fn count_checks(cluster: &mut Cluster, is_lost: impl Fn(usize, &Message) -> 
         is_lost(to, message)
     }));
     checks
+}
+
+/// It gets no entries, whether or not it is up.
+fn hold_back(cluster: &mut Cluster, node: usize, is_down: bool) {
+    count_checks(cluster, move |to, message| to == node && message.lane() == Lane::Log);
+    if is_down {
+        cluster.kill(node);
+    }
 }
 
 #[track_caller]
@@ -43,6 +51,9 @@ enum Save {
     Edit,
 }
 
+/// Each with whether the third member is down, or only lags.
+const CASES: [(Save, bool); 4] = [(Save::Put, false), (Save::Put, true), (Save::Edit, false), (Save::Edit, true)];
+
 /// Returns whether it is stored as a delta or a tail, and the text.
 fn save(cluster: &mut Cluster, node: usize, how: Save) -> (bool, Bytes) {
     let write = match how {
@@ -59,14 +70,11 @@ fn save(cluster: &mut Cluster, node: usize, how: Save) -> (bool, Bytes) {
 
 #[test]
 fn saves_stay_small_while_a_member_lags_or_is_down_and_need_no_check_once_it_has_caught_up() {
-    for (how, is_down) in [Save::Put, Save::Edit].into_iter().flat_map(|how| [(how, false), (how, true)]) {
+    for (how, is_down) in CASES {
         tell(Shape::default(), |cluster| {
             let [leader, follower, behind] = members(cluster, "k");
             cluster.script.orders = Some(Vec::new());
-            count_checks(cluster, move |to, message| to == behind && message.lane() == Lane::Log);
-            if is_down {
-                cluster.kill(behind);
-            }
+            hold_back(cluster, behind, is_down);
             begin_draft(cluster, leader);
             for node in [leader, follower, leader, follower] {
                 assert!(save(cluster, node, how).0, "{how:?} was stored whole");
@@ -95,10 +103,14 @@ fn in_format_7_no_member_is_asked_for_a_check_and_such_saves_are_whole() {
 
 /// The damage comes after the first check, and the caches still have the base.
 fn save_after_damage(meanwhile: fn(&mut Cluster, [usize; 2])) {
-    for (how, harms_leader) in [Save::Put, Save::Edit].into_iter().flat_map(|how| [(how, false), (how, true)]) {
-        tell(Shape::default(), |cluster| {
+    let mut shape = Shape::default();
+    shape.settings.remembered_checks = NonZeroUsize::MIN;
+    for ((how, is_down), harms_leader) in CASES.into_iter().flat_map(|case| [(case, false), (case, true)]) {
+        tell(shape.clone(), |cluster| {
             let [leader, follower, away] = members(cluster, "k");
-            cluster.kill(away);
+            // So that the leader has no reason to check any base but the new one.
+            cluster.sleep(secs(1));
+            hold_back(cluster, away, is_down);
             let base = begin_draft(cluster, leader);
             assert!(save(cluster, leader, how).0);
             meanwhile(cluster, [leader, follower]);
@@ -107,6 +119,7 @@ fn save_after_damage(meanwhile: fn(&mut Cluster, [usize; 2])) {
             assert!(cluster.machines[damaged].media().damage_value(&mut cluster.dice, &base) > 0);
             let (_, text) = save(cluster, intact, how);
             [damaged, intact].into_iter().for_each(|node| cluster.kill(node));
+            cluster.script.censor = None;
             [damaged, away].into_iter().for_each(|node| cluster.start(node));
             time_to_write(cluster, away, "other");
             assert!(read(cluster, away).1 == text);
@@ -135,5 +148,31 @@ fn a_save_on_a_checked_and_damaged_base_is_served_though_both_checkers_have_rest
         nodes.into_iter().for_each(|node| cluster.kill(node));
         nodes.into_iter().for_each(|node| cluster.start(node));
         time_to_write(cluster, nodes[0], "other");
+    });
+}
+
+#[test]
+fn a_save_on_a_checked_and_damaged_base_is_served_though_another_check_has_taken_its_place_in_memory() {
+    save_after_damage(|cluster, [leader, _]| {
+        for new_bytes in [Some(SIZE_BYTES), None] {
+            let write = cluster.save_draft("l", new_bytes);
+            version(cluster.call(leader, Request::Write(write)));
+        }
+    });
+}
+
+#[test]
+fn after_a_failover_a_save_on_a_base_that_all_have_needs_no_check() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        begin_draft(cluster, leader);
+        assert!(save(cluster, leader, Save::Put).0);
+        cluster.sleep(secs(1));
+        cluster.kill(leader);
+        time_to_write(cluster, follower, "other");
+        cluster.sleep(secs(1));
+        let checks = count_checks(cluster, |_, _| false);
+        assert!(save(cluster, follower, Save::Put).0);
+        assert_eq!(checks.get(), 0);
     });
 }
