@@ -120,6 +120,8 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The scheduler](scheduler.md) | What is refused in an overload, who goes next, how bulk work is paced, and a hand-over at a stall |
 | [Large beside small](large-beside-small.md) | A burst of large values is spaced, and written in pieces ahead of its entries |
 | [Rations](rations.md) | How an import or large values are kept out of the disks' queues |
+| [Moves that end, and placement that rests](moves-and-rest.md) | A split goes before any move. Leaders move for a short strain, and replicas only for a lasting one |
+| [A sudden load on 48 machines](sudden-load.md) | No client is late after 10 s at the target's rate. At twice that, some still stay behind |
 | [A first load](first-load.md) | One range splits into many at once, and queues form in clients |
 | [Hot values](hot-values.md) | Nodes and the client keep a much read value, and check only its version |
 | [Brief keys](brief-keys.md) | A plain put can be sent again, and only a resend leaves a receipt |

@@ -1,4 +1,4 @@
-# Overloaded nodes keep their ranges for minutes (open)
+# Overloaded nodes keep their ranges for minutes (open at twice the target's rate)
 
 **Found by** a load that began at its full rate on [a new cluster of 120 machines](../full-fleet.md).
 
@@ -7,11 +7,13 @@ For over a minute five nodes each stored 75 to 180 MB/s, where the median one st
 
 A second run, on 48 machines at 230,000 a second, stuck in another way. After a minute the three founders still had two thirds of the bytes, in 99 ranges, and one of them was copying 80 of its replicas anew. They got a few orders to move in each ten seconds, and 25 of 32 clients were seconds behind.
 
-**Cause.** Traced only in part. An overload makes its own saves dearer: a member lags, so [no new base gets deltas](../damaged-bases.md), and clients send values where they had sent edits. The ranges grow meanwhile, and their copies compete with those writes.
-By the code, placement moves no range for balance while a member lags and is recovering (`is_ailing`). Why the first run's ranges didn't split is not known.
-Receipts and the pause after futile splits were suspected, but only a purge's receipts stop a split, and that pause is at most 64 s.
-The best lead is a move that never ends, since a range can't split meanwhile. `hopeless_learner` gives up only a move for balance, and only at twice a swamped node's limit for a split, which was about 110 MB/s here.
+**Causes.** In each, the way out of an overload got slower, or a save dearer, as the overload grew. Which of them held the five nodes of the 120 is not known.
 
-**Not tried.** Having a move take the lagging member's place; holding back an overloaded range's writes until its copy is done.
+- [A copy waited for each small chunk](copy-waits-for-each-chunk.md) from its busy source.
+- [One lagging member ended deltas](lagging-member-ends-deltas.md), and whole saves kept it lagging.
+- [A moving range could not split](moving-range-never-splits.md), and its move need never end.
+- [Placement stood still](placement-stands-still-on-slow-disks.md), or [copied for every hitch](brief-strain-empties-a-node.md).
 
-**Test.** None. Twelve machines get over the same start within 35 s, and placement's model gives a save a fixed cost.
+**Since those fixes,** no client of [48 machines](../sudden-load.md) was late after 10 s at the target's rate for each node. At twice that rate, four of 32 stayed behind, and that entry says why. 120 machines have not been run again.
+
+**Tests.** Each cause has its own. `a_moving_range_that_gets_the_load_of_three_nodes_splits_at_once` shows a part of what is open, and is expected to fail.

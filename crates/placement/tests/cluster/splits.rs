@@ -70,3 +70,15 @@ fn a_drain_ends_though_its_range_is_always_due_a_split_that_never_comes() {
     drain(&mut cluster);
     cluster.run_until(200, |cluster| cluster.nodes[&NodeId::of("n1")].replicas == 0);
 }
+
+/// A known issue. On real machines, its followers fall far behind in the 10 s that the move gets.
+#[test]
+#[should_panic(expected = "not done after 5 s")]
+fn a_moving_range_that_gets_the_load_of_three_nodes_splits_at_once() {
+    let mut cluster = Layout { copy_bytes_per_s: 10, range_bytes: MIB, ..Layout::new(3, 1) }.build();
+    cluster.add_nodes(7);
+    drain(&mut cluster);
+    cluster.run_until(10, |cluster| cluster.ranges.values().any(|it| it.bytes > 0 && !it.route.range.is_settled()));
+    cluster.traffic = Some(Traffic::uniform(100 * MIB));
+    cluster.run_until(5, |cluster| cluster.costs.splits > 0);
+}
