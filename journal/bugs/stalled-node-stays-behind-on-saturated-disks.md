@@ -1,4 +1,4 @@
-# After a stall, a node stays behind while saves take all of the disks
+# After a stall, a node stays behind while saves take all of the disks (partly open)
 
 **Found** while [failed saves](saturated-cluster-fails-saves.md) were traced. Release 0.6.0 has it too.
 
@@ -19,7 +19,9 @@ Even when level, the node led nothing. So there is a second cause: on saturated 
 One node led nothing there before any stall.
 
 **Fix.** Once a follower has trailed a saturated leader for 1.5 s, each write takes a credit, and the follower earns seven for each ten entries that it takes (`node/env/credits.rs`). That ends when it is level.
-A saturated leader then hands over to it, though it is backlogged. Both are needed: with credits alone it was level after 20 s and led nothing, and with the hand-over alone it stayed behind.
+Without credits it was still 1.6 to 2.2 s behind after 34 s.
+
+The figures below also had a saturated leader hand over to a backlogged node that is level.
 
 | In the simulator, after a stall of 3 s | It leads again after, s |
 |---|---|
@@ -31,6 +33,7 @@ Three real nodes with disks of 20 MiB/s had a fixed crowd of 48, and one stood s
 
 **Cost.** On those nodes, saves fell by 10 to 15% for 5 s, and the worst second's p99 was 1.7 to 2.0 s, against 1.2 s. In the simulator, the worst 2 s had a third to two thirds of the saves.
 
-**Still open.** A node that *copies* its ranges gets no such help, so a refill on saturated disks is as slow as it was.
+**Still open.** The node leads nothing until the load falls. Placement has since stopped ordering hand-overs to a node that is backlogged (`has_rested` in `plan/leaders.rs`), so that hand-over was taken out again.
+Both would have to make the exception. And a node that *copies* its ranges gets no credits, so a refill on saturated disks is as slow as it was.
 
-**Test.** `a_node_whose_disk_has_stalled_leads_again_though_a_fixed_crowd_saturates_the_disks`.
+**Tests.** `a_node_whose_disk_has_stalled_catches_up_though_a_fixed_crowd_saturates_the_disks`. Its sibling `…leads_again…` is expected to fail.

@@ -53,11 +53,6 @@ impl Credits {
         }
     }
 
-    /// Whether it keeps up in all the ranges that this node leads.
-    pub fn is_level(&self, node: NodeId) -> bool {
-        !self.trailing.contains_key(&node)
-    }
-
     /// `follows` says whether a node follows the log of the write's range. One that copies the range takes none of its entries.
     pub fn allow_write(&self, follows: impl Fn(NodeId) -> bool) -> bool {
         self.accounts.iter().all(|(&node, account)| account.credits > 0.0 || !follows(node))
