@@ -6,4 +6,8 @@
 
 **Cause.** `fetch` takes a header for Latin-1, and nodes for UTF-8. `put` and `read` in `typescript/src/client.ts` convert nothing.
 
-**Open.** `cases/typescript-garbles-a-content-type.py` shows it.
+**Fix.** The client converts that header in both directions. Its others are escaped already.
+
+**Cost.** None.
+
+**Test.** `a content type outside ASCII comes back as it was, after a put or a batch`.

@@ -22,3 +22,12 @@ export function join(parts: Value[]): Bytes {
   arrays.reduce((at, array) => (whole.set(array, at), at + array.length), 0);
   return whole;
 }
+
+/** `fetch` takes each character of a header for one byte, and a node takes those for UTF-8. */
+export function toHeader(text: string): string {
+  return Array.from(toBytes(text), (byte) => String.fromCharCode(byte)).join("");
+}
+
+export function fromHeader(line: string): string {
+  return new TextDecoder().decode(Uint8Array.from(line, (character) => character.charCodeAt(0)));
+}

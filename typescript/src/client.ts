@@ -1,5 +1,5 @@
 import { type Condition, type Metadata, type Operation, encodeBatch } from "./batch.js";
-import { type Value, toBytes, toText } from "./bytes.js";
+import { type Value, fromHeader, toBytes, toHeader, toText } from "./bytes.js";
 import { editsBetween } from "./edits.js";
 import { Refused } from "./errors.js";
 import { type Saved, saved, storedIn } from "./saved.js";
@@ -63,7 +63,7 @@ export class Client {
   async put(key: string, value: Value, options: PutOptions = {}): Promise<Saved> {
     const headers = {
       ...conditionOf(options),
-      "content-type": options.contentType,
+      "content-type": options.contentType && toHeader(options.contentType),
       "oncekv-attributes": options.attributes && encodePairs(Object.entries(options.attributes)),
       "oncekv-expires": options.expires,
     };
@@ -128,7 +128,7 @@ export class Client {
           version: requiredVersion(headers),
           size: method === "GET" ? value.length : Number(headers.get("oncekv-size") ?? headers.get("content-length")),
           modified: new Date(headers.get("last-modified") ?? 0),
-          contentType: headers.get("content-type") ?? "application/octet-stream",
+          contentType: fromHeader(headers.get("content-type") ?? "application/octet-stream"),
           attributes: Object.fromEntries(new URLSearchParams(headers.get("oncekv-attributes") ?? "")),
           value,
         };

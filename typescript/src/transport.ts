@@ -135,7 +135,10 @@ export class Transport {
       const isHopeless = isFinal || status === 507 || (isWrite && isFalseSuccess) || isLongHead(cause);
       if (isHopeless || isLast() || (call.isOneRound && hasAskedAll)) {
         const message = cause instanceof Error ? cause.message : String(cause);
-        throw new (isWrite ? OutcomeUnknown : Unavailable)(message, { cause });
+        // A node's refusal ends by saying that nothing changed, which holds only for the copy that it got.
+        throw isWrite
+          ? new OutcomeUnknown(message.split("; nothing changed")[0], { cause })
+          : new Unavailable(message, { cause });
       }
       if (hasAskedAll) {
         const pauseMs = Math.min(LONGEST_PAUSE_MS, 20 * 2 ** failures) * Math.random();

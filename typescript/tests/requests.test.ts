@@ -123,3 +123,10 @@ test("a value whose attributes don't fit a head of Node.js can be read", async (
   }
   assert.equal(toText((await client.get("described"))!.value), "text");
 });
+
+test("a content type outside ASCII comes back as it was, after a put or a batch", async () => {
+  const contentType = 'text/plain; name="résumé 日本"';
+  await client.put("typed/put", "", { contentType });
+  await client.batch([{ put: "typed/batch", value: "", contentType }]);
+  for (const key of ["typed/put", "typed/batch"]) assert.equal((await client.get(key))!.contentType, contentType);
+});
