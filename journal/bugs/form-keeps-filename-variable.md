@@ -6,6 +6,6 @@
 
 **Cause.** Only `key` had it replaced, where Amazon replaces it in every field.
 
-**Fix.** Every field has.
+**Fix.** Every field has. The check of this fix found that a redirect and the tags need the name escaped, which they now have.
 
 **Test.** `any_field_may_have_the_file_s_name`, seen to fail.

@@ -7,7 +7,7 @@
 **Cause.** That store walks folders, and a page of versions skips the names that sort before its marker. The import took absence from that one listing for proof.
 
 **Fix.** Absence from a listing proves nothing. After the versions, the import reads the plain listing too. Each name that only that listing has, or only the bucket here, is asked for: by a listing of just that name, and then by a `HEAD`.
-What the source then names is copied. An object that it serves but doesn't list is left out. Only a 404 lets `--overwrite` delete, and that takes the same path as any other change, so the special case is gone.
+What the source then names is copied. An object that it serves but doesn't list is left out. SeaweedFS answers a `HEAD` of any folder with an empty object, so that alone counts for nothing. Otherwise only a 404 lets `--overwrite` delete, and that takes the same path as any other change, so the special case is gone.
 A cutover that has met a skipped object leaves the bucket locked, and says why.
 
 A deleted object with versions is in no plain listing. These were tried on SeaweedFS 4.18, with pages of two to five, to find those too:

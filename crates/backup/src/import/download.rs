@@ -5,7 +5,7 @@
 use super::{
     LeftOut,
     listing::Listed,
-    source::{Refusal, Source, header, next_chunk},
+    source::{Refusal, Source, etag, header, next_chunk},
 };
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
@@ -142,10 +142,6 @@ async fn tags(source: &Source, name: &str, listed: &Listed, are_counted: bool) -
         answer => answer.map(|tagging: Tagging| tagging.tag_set.tags)?,
     };
     Ok(tags.into_iter().map(|tag| (tag.key, tag.value)).collect())
-}
-
-fn etag(headers: &HeaderMap) -> &str {
-    header(headers, "etag").trim_matches('"')
 }
 
 /// The headers and tags of the version that a get has answered with these `headers`.

@@ -4,7 +4,7 @@
 
 use super::{
     LeftOut, persist,
-    source::{Broken, Refusal, Source, header},
+    source::{Broken, Refusal, Source, etag, header},
 };
 use anyhow::{Context, Result, ensure};
 use http::{HeaderMap, Method};
@@ -196,18 +196,20 @@ pub async fn ask_for(source: &Arc<Source>, has_versions: bool, name: &str) -> Re
     if let Some(versions) = page.remove(name) {
         return Ok(versions);
     }
+    // SeaweedFS answers so for any folder, though it is no object.
+    let is_folder = |head: HeaderMap| name.ends_with('/') && ["", "0"].contains(&header(&head, "content-length"));
     ensure!(
-        persist(|| current_etag(source, name)).await?.is_none(),
+        persist(|| head(source, name)).await?.is_none_or(is_folder),
         LeftOut::new("the source has it, but doesn't list its versions")
     );
     Ok(Vec::new())
 }
 
 /// `None` if there is no such object, as for a marker.
-async fn current_etag(source: &Source, name: &str) -> Result<Option<String>> {
+async fn head(source: &Source, name: &str) -> Result<Option<HeaderMap>> {
     match source.send(Method::HEAD, name, &[], HeaderMap::new()).await {
         Err(error) if Refusal::status_of(&error) == Some(404) => Ok(None),
-        head => Ok(Some(header(head?.headers(), "etag").trim_matches('"').into())),
+        answer => Ok(Some(answer?.into_parts().0.headers)),
     }
 }
 
@@ -242,7 +244,8 @@ pub async fn in_order(source: &Source, name: &str, mut all: Vec<Listed>) -> Resu
     let [newest, older @ ..] = &all[..] else { return Ok(all) };
     let is_latest = newest.is_latest
         && (!older.iter().any(|it| it.is_latest)
-            || persist(|| current_etag(source, name)).await? == (!newest.is_marker).then(|| newest.etag.clone()));
+            || persist(|| head(source, name)).await?.map(|head| etag(&head).to_owned())
+                == (!newest.is_marker).then(|| newest.etag.clone()));
     ensure!(is_latest && all.iter().map(|it| &it.id).all_unique(), LeftOut::new(UNCLEAR));
     all.reverse();
     Ok(all)

@@ -99,6 +99,11 @@ pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> &'a str {
     headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
 
+/// Without its quotes.
+pub fn etag(headers: &HeaderMap) -> &str {
+    header(headers, "etag").trim_matches('"')
+}
+
 async fn text(body: Incoming) -> Result<String> {
     let bytes = unless_silent(Limited::new(body, MAX_XML_BYTES).collect()).await?.to_bytes();
     Ok(String::from_utf8(bytes.into())?)

@@ -88,7 +88,12 @@ impl S3 {
                     format!("the file's name may add {MAX_KEY_BYTES} bytes to a field"),
                 ));
             }
-            *text = text.replace(FILENAME, file.name()?);
+            let name = match &**field {
+                "redirect" | "success_action_redirect" => encode(file.name()?),
+                "tagging" => file.name()?.replace('&', "&amp;").replace('<', "&lt;"),
+                _ => file.name()?.into(),
+            };
+            *text = text.replace(FILENAME, &name);
         }
         let name =
             fields.get("key").cloned().ok_or_else(|| s3_error!(InvalidArgument, "a form needs the field `key`"))?;

@@ -105,6 +105,19 @@ async fn any_field_may_have_the_file_s_name() {
 }
 
 #[tokio::test]
+async fn the_file_s_name_is_escaped_in_a_redirect_and_in_tags() {
+    let server = Server::open().await;
+    let conditions = format!(r#"{USUAL},["starts-with","$redirect",""],["starts-with","$tagging",""]"#);
+    let tags = "<Tagging><TagSet><Tag><Key>f</Key><Value>${filename}</Value></Tag></TagSet></Tagging>";
+    let fields =
+        [("key", "in/a"), ("redirect", "http://a.example/?f=${filename}"), ("tagging", tags), ("file", "text")];
+    let form = form(&server, &policy(60, &conditions), &fields).tamper(|body| body.replace("f.txt", "Q&A 1"));
+    let answer = form.send_as_it_is().await;
+    assert!(answer.header("location").is_some_and(|url| url.contains("?f=Q%26A%201&")), "{answer:?}");
+    assert_eq!(server.get("/docs/in/a?tagging=").await.element("Value"), Some("Q&amp;A 1"));
+}
+
+#[tokio::test]
 async fn an_upload_whose_object_has_the_type_of_a_form_is_no_form() {
     let server = Server::open().await;
     let begin = server.request("POST", "/docs/a?uploads=").header("content-type", "multipart/form-data");

@@ -141,16 +141,21 @@ impl View {
         found.take(limit).map(|row| Ok(Key::from_raw(&row?.0))).collect()
     }
 
-    /// Whether any blob that waits for repair has a place on a device, and is not just absent.
-    pub(crate) fn has_damaged_blocks(&self) -> Result<bool> {
+    /// The first whose blob waits for repair and has a place on a device, and is not just absent.
+    pub(crate) fn key_with_damaged_blocks(&self) -> Result<Option<Key>> {
         let all = Span::all();
         for row in self.range(Table::Damaged, all.start.raw(), Some(all.end.raw())) {
-            let record = self.item(&Key::from_raw(&row?.0))?;
-            if record.iter().flat_map(Record::slots).any(|slot| slot.damaged && !slot.place.extents().is_empty()) {
-                return Ok(true);
+            let key = Key::from_raw(&row?.0);
+            if self
+                .item(&key)?
+                .iter()
+                .flat_map(Record::slots)
+                .any(|slot| slot.damaged && !slot.place.extents().is_empty())
+            {
+                return Ok(Some(key));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     pub(crate) fn is_listed_for_repair(&self, key: &Key) -> Result<bool> {

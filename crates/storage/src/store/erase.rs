@@ -30,14 +30,13 @@ use crate::{
     space::{Target, Wipe},
 };
 use bytes::Bytes;
-use oncekv_types::Moment;
+use oncekv_types::{Key, Moment};
 use std::{collections::VecDeque, time::Duration};
 
 /// For scans to end by themselves.
 const GRACE: Duration = Duration::from_secs(5);
 const STUCK_AFTER: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(50);
-const AWAITS_REPAIR: &str = "a damaged value has to be repaired first; see `oncekv status`";
 /// The log waits while this much of the journal is overwritten.
 const JOURNAL_STEP_BYTES: u64 = 512 << 10;
 
@@ -53,8 +52,8 @@ pub enum Erasing {
 /// In order.
 enum Stage {
     Begun,
-    /// Whether a blob that waits for repair still has blocks. Nobody knows what those hold.
-    FindDamage(Output<Result<bool>>),
+    /// A key whose blob waits for repair, and still has blocks. Nobody knows what those hold.
+    FindDamage(Output<Result<Option<Key>>>),
     Unpack,
     /// Finds those of a segment's extents that have to move, and locates the next of them.
     Locate(Output<Result<(Unpacking, Vec<Located>)>>),
@@ -97,6 +96,8 @@ pub(super) struct Erasure {
     failure: Option<String>,
     /// See [`crate::items::Health::listed_total`]. As of the last look for damage.
     listed_total: u64,
+    /// What that look has found, if no repair came. All else is erased before that fails it.
+    unrepaired: Option<Key>,
 }
 
 impl Erasure {
@@ -113,6 +114,7 @@ impl Erasure {
             began_at: None,
             failure: None,
             listed_total: 0,
+            unrepaired: None,
         }
     }
 
@@ -204,11 +206,14 @@ impl Store {
             }
             Stage::Begun => self.find_damage(),
             Stage::FindDamage(found) => match found.take()? {
-                true => {
-                    self.put_off(AWAITS_REPAIR);
+                Some(_) if !self.is_stuck() => {
+                    self.erasure.resume_at = self.now + PAUSE;
                     Stage::Begun
                 }
-                false => self.begin_pass(Stage::Unpack),
+                unrepaired => {
+                    self.erasure.unrepaired = unrepaired;
+                    self.begin_pass(Stage::Unpack)
+                }
             },
             Stage::Unpack => self.unpack_next_segment(),
             Stage::Locate(output) => self.read_located(output.take()?),
@@ -244,7 +249,11 @@ impl Store {
             }
             Stage::Synced | Stage::Ended => {
                 let left = "a file of dead values could not be removed; see the node's log, and restart it";
-                self.erasure.failure = self.space.has_left_files().then(|| left.into());
+                let unrepaired = self.erasure.unrepaired.take().map(|key| {
+                    let key = key.client_key();
+                    format!("a value or a kept version of {key:?} is damaged, and its blocks may hold older ones; replace or destroy it")
+                });
+                self.erasure.failure = self.space.has_left_files().then(|| left.into()).or(unrepaired);
                 Stage::Ended
             }
         })
@@ -303,7 +312,7 @@ impl Store {
 
     fn find_damage(&mut self) -> Stage {
         let view = self.view().clone();
-        let (job, found) = self.jobs.work(Task::Erase, move || view.has_damaged_blocks());
+        let (job, found) = self.jobs.work(Task::Erase, move || view.key_with_damaged_blocks());
         (self.erasure.job, self.erasure.listed_total) = (Some(job), self.health.listed_total);
         Stage::FindDamage(found)
     }

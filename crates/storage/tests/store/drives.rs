@@ -688,13 +688,33 @@ fn a_purge_waits_for_the_repair_of_blobs_in_whose_place_an_old_drive_has_dead_on
         old.files.retain(|file, _| current.files.contains_key(file));
         node.bays(|bays| bays.mount("/b", old));
         node.wait(seconds);
-        let failure = "a damaged value has to be repaired first; see `oncekv status`";
-        assert_eq!(node.purge(), Erasing::Failed(failure.into()));
+        assert!(matches!(node.purge(), Erasing::Failed(why) if why.contains("is damaged, and its blocks")));
         node.repair();
         let live = Vec::from_iter(node.blobs().iter().map(|blob| blob.version));
         let dead = Vec::from_iter(node.peer.iter().filter(|(it, _)| !live.contains(it)).map(|(_, it)| it.clone()));
         assert_eq!((node.purge(), node.count_on_drives(&dead)), (Erasing::Finished, 0));
     }
+}
+
+#[test]
+fn a_purge_erases_all_else_before_it_names_a_value_that_nobody_repairs() {
+    let mut node = Node::loaded();
+    let (deleted, damaged) = (node.blobs().remove(0), node.blobs().remove(1));
+    let dead = [node.peer[&deleted.version].clone()];
+    node.rig.store.delete(&deleted.key, &node.rig.record(&deleted.key)).unwrap();
+    let in_place = node.peer[&damaged.version].bytes()[..32].to_vec();
+    for path in PATHS {
+        node.bays(|bays| {
+            for file in bays.at(path).files.values_mut() {
+                file.windows(32).position(|bytes| bytes == in_place).into_iter().for_each(|at| file[at] ^= 1);
+            }
+        });
+    }
+    node.rig.reopen().unwrap();
+    node.wait(1);
+    assert_eq!((node.rig.read([damaged.clone()]), node.count_on_drives(&dead)), (vec![None], 1));
+    assert!(matches!(node.purge(), Erasing::Failed(why) if why.contains(&format!("{:?}", damaged.key))));
+    assert_eq!(node.count_on_drives(&dead), 0);
 }
 
 #[test]

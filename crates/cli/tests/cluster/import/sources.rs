@@ -73,6 +73,18 @@ fn an_object_that_no_listing_has_is_deleted_only_if_the_source_says_that_it_is_g
 }
 
 #[test]
+fn a_deleted_object_with_a_folder_s_name_goes_though_the_source_still_answers_for_the_folder() {
+    let (source, target, relay) = relayed();
+    ["d/", "d/x"].iter().for_each(|name| put(&source, name, ""));
+    import(&target, &relay.url, "--standby").text();
+    delete(&source, "d/");
+    let folder = |_| "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\n\r\n".into();
+    edit(&relay, |line| line.starts_with("HEAD /docs/d/ "), folder);
+    import(&target, &relay.url, "--overwrite").text();
+    assert_eq!(shown(&target), shown(&source));
+}
+
+#[test]
 fn a_page_that_has_an_error_or_no_end_is_asked_for_again() {
     let breaks: [fn(String) -> String; 2] = [
         |text| without(without_b(text), "<IsTruncated>", "</IsTruncated>"),
