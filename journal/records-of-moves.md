@@ -55,7 +55,9 @@ emptying a trash folder would make no room on a full node. For the same reason a
 - While a member is down, a full cluster refuses moves.
 - The purge of a prefix drops all outdated rows of the index, where it spared other keys' tombstones, receipts and extents. It already rewrote each table with an outdated item.
 
-## What it doesn't reach
+## What it didn't reach
+
+[A later change](strays.md) ended the loss where names are taken, and the early end of records.
 
 | Case | What happens |
 |---|---|

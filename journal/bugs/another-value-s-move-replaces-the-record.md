@@ -18,7 +18,6 @@ A node keeps the value until it has all of those names, and only the leaders' re
 
 **Cost.** A node that catches up retains each value that was saved and then moved, for a second or two, even if it has the new name already. `recover` may give such a value its old name beside the later one.
 
-**Left.** If no record names a value's version, only its old name is safe for it. If another value has taken that, `recover` loses it, and names it. The simulator excuses that only where a move was repeated, or the value saved anew.
-`a_value_whose_move_was_repeated_keeps_a_name_though_its_old_one_is_taken` is expected to fail. A fix needs a name that no client has given, such as the old one with a suffix, which every check of keys would have to expect.
+**Left.** If no record names a value's version, only its old name is safe for it. If another value has taken that, `recover` [saves it to a file](recover-drops-moved-values.md).
 
 **Test.** `a_value_keeps_a_name_though_another_has_since_made_the_same_move`, seen to fail. `--missed-moves` now repeats moves, of the same document and of others.

@@ -145,7 +145,7 @@ impl Api {
             ListMoves { first, end, .. } if first.from < *end => {}
             EraseMoves(names) if !names.is_empty() => {}
             PollCheck { .. } | Purge { .. } | Replicas { .. } | Vouch { .. } | TrimRange(_) | AbsorbRange(_) => {}
-            ApplyLog { .. } => {}
+            ApplyLog { .. } | Strays { .. } => {}
             ForceRange { node, range, .. } if !range.span.is_empty() => {
                 tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");
             }

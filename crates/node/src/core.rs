@@ -76,7 +76,8 @@ impl Core {
         cx.spawn(crate::writes::rules::catch_up_forever(cx.clone(), services.router.clone()));
         cx.spawn(upkeep::expire_tombstones_forever(cx.clone()));
         cx.spawn(upkeep::moves::expire_moves_forever(cx.clone(), services.router.clone()));
-        cx.spawn(upkeep::moves::release_retained_forever(cx.clone(), services.router.clone()));
+        cx.spawn(upkeep::ended_batches::sweep_forever(cx.clone(), services.router.clone()));
+        cx.spawn(upkeep::retained::release_forever(cx.clone(), services.router.clone()));
         cx.spawn(crate::writes::batches::resolve::sweep_forever(cx.clone(), services.router.clone()));
         cx.spawn(orphans.clone().drop_forever());
         cx.spawn(services.repair.clone().repair_forever());

@@ -7,7 +7,7 @@ use crate::{
     survivors::{self, Survivor},
 };
 use oncekv_service::{Answer, Request, Response};
-use oncekv_types::{Descriptor, DriveState, Error, NodeId, NodeInfo, Route, Span, Tally};
+use oncekv_types::{Descriptor, DriveState, Error, Format, NodeId, NodeInfo, Route, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// A node that has been away for this long may have been given up, and takes no silence to mean that it wasn't.
@@ -48,7 +48,7 @@ impl Rescue {
         self.range.member(NodeId::of(&self.node)).is_some()
     }
 
-    /// To be sent before any range of the plan is forced, since a moved value's two names may lie in any two of them.
+    /// Only release 0.7.0 needs one. It comes before any range of the plan is forced, since a moved value's two names may lie in any two of them.
     pub fn preparation(&self) -> Option<Request> {
         self.must_apply_log.then(|| Request::ApplyLog { node: NodeId::of(&self.node), range: self.range.id })
     }
@@ -83,6 +83,8 @@ pub struct Plan {
     pub with_away_drives: Vec<String>,
     /// Those that have values on a lost drive. What only such drives have is given up.
     pub with_lost_drives: Vec<String>,
+    /// The survivors that can be asked for their [strays](crate::strays).
+    pub with_strays: Vec<NodeId>,
 }
 
 /// `ask` sends requests at the same time, and gives their answers in order.
@@ -142,7 +144,11 @@ pub async fn plan<E: From<String>>(
         Rescue { node, kept, merged, unapplied, lacks_values, has_majority, range, survivors, must_apply_log }
     };
     let rescues = stuck.into_iter().map(rescue).collect();
-    Ok(Plan { rescues, unreachable, partial, too_few, written_off, with_away_drives, with_lost_drives })
+    let shows_that_it_can =
+        |it: &Survivor, node| it.state.format.is_some_and(|at| it.node == node || at >= Format::EIGHTH);
+    let with_strays =
+        survivors.iter().copied().filter(|&node| found.iter().any(|it| shows_that_it_can(it, node))).collect();
+    Ok(Plan { rescues, unreachable, partial, too_few, written_off, with_away_drives, with_lost_drives, with_strays })
 }
 
 /// The first step of carrying a plan out, after the [`WAIT`]. Whoever goes ahead has vouched for all that `oncekv node vouch` asks.

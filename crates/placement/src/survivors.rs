@@ -118,6 +118,7 @@ mod tests {
             unapplied: None,
             worst_drive: None,
             must_apply_log: None,
+            format: None,
         };
         Survivor { node: NodeId(node), state }
     }

@@ -11,6 +11,7 @@ mod report;
 mod request;
 mod slowness;
 mod status;
+mod strays;
 mod top;
 mod upgrade;
 
@@ -22,5 +23,6 @@ pub use report::*;
 pub use request::*;
 pub use slowness::*;
 pub use status::*;
+pub use strays::*;
 pub use top::*;
 pub use upgrade::*;

@@ -123,14 +123,22 @@ pub enum Request {
         #[n(2)]
         survivors: Option<Vec<NodeId>>,
     },
-    /// Format 7. `Done`. **May apply entries that never committed.** The node applies its log of a lost range up to the last write
-    /// there. It comes before any range is forced.
+    /// Format 7. `Done`. **May apply entries that never committed.** A node of release 0.7.0 applies its log of a lost range up to
+    /// the last write there. It comes before any range is forced.
     #[n(141)]
     ApplyLog {
         #[n(0)]
         node: NodeId,
         #[n(1)]
         range: oncekv_types::RangeId,
+    },
+    /// For a node that has given its [`ReplicaState::format`], and for any from format 8 on. Each step names its answer.
+    #[n(180)]
+    Strays {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        step: crate::StrayStep,
     },
     /// As `Get`, with the value only if it fits. So the caller can set memory aside before it is read.
     #[n(12)]
@@ -322,6 +330,7 @@ impl Request {
             | Self::DeleteSpan(_)
             | Self::Install(_)
             | Self::ApplyLog { .. }
+            | Self::Strays { .. }
             | Self::ForceRange { .. }
             | Self::AcceptClocks
             | Self::AcceptLeap
@@ -424,6 +433,8 @@ pub enum Response {
     /// Only for a request that names its survivors.
     #[n(11)]
     Setbacks(#[n(0)] Setbacks),
+    #[n(180)]
+    Strays(#[n(0)] crate::Strays),
     #[n(30)]
     Table(#[n(0)] TableReport),
     #[n(50)]
@@ -553,10 +564,14 @@ pub struct ReplicaState {
     #[n(7)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worst_drive: Option<oncekv_types::DriveState>,
-    /// Format 7. Set if those entries may bear on a moved value that its node retains, or is about to.
+    /// Format 7. Release 0.7.0 sets it if those entries may bear on a moved value that its node retains, or is about to.
     #[n(8)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub must_apply_log: Option<bool>,
+    /// The one that is active on its node. Release 0.7.0 doesn't say.
+    #[n(9)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format: Option<Format>,
 }
 
 pub type Answer = Result<Response, Error>;

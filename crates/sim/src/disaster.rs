@@ -7,8 +7,11 @@
 
 use crate::{Cluster, Cut, Load, Media, Trouble, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
-use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
-use oncekv_service::{Answer, Request};
+use oncekv_placement::{
+    rescue::{self, LEAP, Plan, Rescue, era},
+    strays::{self, Fate},
+};
+use oncekv_service::{Answer, Request, Stray};
 use oncekv_types::{
     Change, Descriptor, Error, Key, NodeId, Space, Span, Write, recovered_rules_key, unconfirmed_rules_key,
 };
@@ -322,9 +325,9 @@ impl Cluster {
             self.coverage.hit("operator: a recovery waits for a drive");
             return Err(format!("{lacking:?} lack drives"));
         }
+        let with_strays = plan.with_strays.clone();
         let rescues = self.vouch_for_recovery(via, plan)?;
         recovery.named.extend(rescues.iter().flat_map(|it| it.unapplied.clone()));
-        self.apply_logs(&rescues)?;
         for rescue in rescues {
             let (node, kept) = (self.number(NodeId::of(&rescue.node)), rescue.kept.is_some());
             tracing::info!("force {rescue:?}");
@@ -355,17 +358,27 @@ impl Cluster {
             }
             self.wait(force).map_err(|error| format!("forcing {rescue:?} got {error:?}"))?;
         }
+        // A range whose rules were undone takes no put.
+        let settled = self.settle_strays(via, &with_strays).inspect_err(|_| self.confirm_lasting_rules());
+        for (stray, _) in settled? {
+            let loss = |name| Loss { span: Span::only(name), back_to: None };
+            recovery.losses.extend([&stray.old_name, &stray.new_name].map(loss));
+        }
         Ok(())
     }
 
-    /// What `oncekv recover` does before it forces the first range.
-    pub(crate) fn apply_logs(&mut self, rescues: &[Rescue]) -> Result<(), String> {
-        for (rescue, request) in rescues.iter().filter_map(|it| Some((it, it.preparation()?))) {
-            self.coverage.hit("operator: a log applied before any range is forced");
-            let node = self.number(NodeId::of(&rescue.node));
-            self.call(node, request).map_err(|error| format!("preparing {rescue:?} got {error:?}"))?;
+    /// What `oncekv recover` does last.
+    pub fn settle_strays(&mut self, via: usize, nodes: &[NodeId]) -> Result<Vec<(Stray, Fate)>, String> {
+        let mut settled = Vec::new();
+        let take = |stray: &Stray, fate| {
+            settled.push((stray.clone(), fate));
+            Ok(())
+        };
+        let left = strays::settle_all(self.asker(via), nodes, take).now_or_never();
+        match left.expect("the cluster runs while it is asked")? {
+            0 => Ok(settled),
+            left => Err(format!("{left} moved values may have no name")),
         }
-        Ok(())
     }
 
     /// What `oncekv recover` would show, asked at any node.

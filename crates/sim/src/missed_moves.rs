@@ -1,14 +1,15 @@
 //! Runs in which documents are saved, edited and moved, while one node follows only some ranges.
 //!
-//! If the other two are then lost, `recover` must leave each document under one of its names, or name it if all of those are
-//! taken. Otherwise the node must catch up and retain nothing, and the purge of a folder must erase its documents' old names.
+//! If the other two are then lost, `recover` must leave each document under one of its names, or save it if the
+//! safe ones are taken. Otherwise the node must catch up and retain nothing, and the purge of a folder must erase its documents' old names.
 
 use crate::{Cluster, Dice, Shape, ms, secs};
+use oncekv_placement::{rescue::Plan, strays::Fate};
 use oncekv_replication::{Command, Proposal};
-use oncekv_service::{Request, Response};
+use oncekv_service::{Request, Response, Stray};
 use oncekv_types::{
-    Action, Batch, BatchOutcome, Change, Condition, Item, Keep, Key, Operation, Outcome, Patch, Source, Space, Version,
-    Write,
+    Action, Batch, BatchOutcome, Change, Condition, Item, Keep, Key, Operation, Outcome, Patch, Source, Space, Value,
+    Version, Write,
 };
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::{
@@ -191,12 +192,13 @@ impl Cluster {
         }));
     }
 
-    /// Forces all lost ranges, and has the record go on from there. Returns the keys that it names.
-    pub fn recover_and_list(&mut self) -> BTreeSet<Key> {
+    /// Forces all lost ranges, and has the record go on from there. Returns the keys that it names, and the values that it saves.
+    pub fn recover_and_list(&mut self) -> (BTreeSet<Key>, Vec<(Stray, Value)>) {
         self.sleep(secs(5));
-        let (rescues, mut named) = (self.eventually("no preview", Self::preview_recovery), BTreeSet::new());
-        self.apply_logs(&rescues).expect("not recovered");
+        let (via, mut named, mut saved) = (self.any_node(), BTreeSet::new(), Vec::new());
+        let Plan { rescues, with_strays, .. } = self.eventually("no preview", |cluster| cluster.plan_recovery(via));
         for rescue in &rescues {
+            tracing::info!("force {rescue:?}");
             let node = self.number(oncekv_types::NodeId::of(&rescue.node));
             if let Response::Setbacks(setbacks) = self.call(node, rescue.request()).expect("not recovered") {
                 named.extend(setbacks.keys.into_iter().map(|(key, _)| key));
@@ -204,8 +206,16 @@ impl Cluster {
             let pause = self.dice.spread(ms(1)..secs(3));
             self.sleep(pause);
         }
+        self.confirm_lasting_rules();
+        for (stray, fate) in self.settle_strays(via, &with_strays).expect("not recovered") {
+            named.extend([stray.old_name.clone(), stray.new_name.clone()]);
+            tracing::info!("settled {stray:?}");
+            if let Fate::Nameless(_, value) = fate {
+                saved.push((stray, value));
+            }
+        }
         self.accept_losses_of(&rescues);
-        named
+        (named, saved)
     }
 }
 
@@ -329,12 +339,6 @@ impl Run<'_> {
         }
     }
 
-    /// Whether two moves, of any documents, have gone between the same two of these names.
-    fn has_repeated_move(&self, names: &[String]) -> bool {
-        let all = Vec::from_iter(self.documents.iter().flat_map(|it| it.names.windows(2)));
-        names.windows(2).any(|own| all.iter().filter(|&&it| it == own).count() > 1)
-    }
-
     fn check_recovery(&mut self) {
         if self.cluster.dice.chance(40) {
             self.cluster.cut_off_after_a_move(self.behind);
@@ -344,7 +348,14 @@ impl Run<'_> {
         lost.iter().for_each(|&node| self.cluster.destroy(node));
         self.cluster.sleep(secs(1));
         self.cluster.script = Default::default();
-        let named = self.cluster.recover_and_list();
+        let (named, saved) = self.cluster.recover_and_list();
+        for (stray, _) in &saved {
+            let is_taken = |run: &mut Self, name: &Key| run.number_under(&name.name()).is_some();
+            let has_no_name = is_taken(self, &stray.old_name) && (!stray.is_certain || is_taken(self, &stray.new_name));
+            assert!(has_no_name, "lost move: {stray:?} was saved, though it could have had a name");
+            self.cluster.coverage.hit("moves: a value saved to a file");
+        }
+        let saved = BTreeSet::from_iter(saved.iter().map(|(_, value)| usize::from(value.bytes()[0])));
         for number in 0..self.documents.len() {
             let names = self.documents[number].names.clone();
             let found = Vec::from_iter(names.iter().map(|name| self.number_under(name)));
@@ -352,14 +363,12 @@ impl Run<'_> {
                 assert!(self.documents[other].names.contains(name), "wrong answer: {name} has document {other}");
             }
             // The node may never have had a later one.
-            if number < DOCUMENTS && !self.documents[number].is_deleted && !found.contains(&Some(number)) {
-                let saves = &self.documents[number].saves;
-                let taken = BTreeSet::from_iter(names.iter().zip(&found).filter(|it| it.1.is_some()).map(|it| it.0));
-                // No record names a value from before a save, or one whose move was repeated. Only its old name is safe.
-                let is_an_old_name_taken = found[..found.len() - 1].iter().any(Option::is_some);
-                let has_no_free_name =
-                    is_an_old_name_taken && (taken.len() > 1 || !saves.is_empty() || self.has_repeated_move(&names));
-                let may_go = has_no_free_name || saves.iter().any(|it| self.heard.borrow().lacks_value_of(it));
+            let is_left = found.contains(&Some(number)) || saved.contains(&number);
+            if number < DOCUMENTS && !self.documents[number].is_deleted && !is_left {
+                // Only the last save that the node has heard of can have cost it the value, with or without a move.
+                let heard = self.heard.borrow();
+                let last = self.documents[number].saves.iter().rfind(|save| heard.needed.contains_key(save));
+                let may_go = last.is_some_and(|save| heard.lacks_value_of(save));
                 let is_excused = may_go && names.iter().any(|name| named.contains(&key(name)));
                 assert!(is_excused, "lost move: {names:?} have {found:?}, and not {number}; it named {named:?}");
                 self.cluster.coverage.hit("moves: a value lost and named");

@@ -52,7 +52,15 @@ impl Cluster {
 
     /// Those whose disks have these bytes anywhere.
     pub fn holders(&self, bytes: &[u8]) -> Vec<usize> {
-        self.nodes().filter(|&node| self.machines[node].media().holds(bytes)).collect()
+        self.nodes()
+            .filter(|&node| {
+                self.machines[node]
+                    .media()
+                    .find(bytes)
+                    .inspect(|at| tracing::info!("n{node} has them in {at}"))
+                    .is_some()
+            })
+            .collect()
     }
 }
 

@@ -327,6 +327,17 @@ pub enum Op {
     /// `Client(Done)` if the callee, which has stopped this replica, is not forcing its range, and has not done so. Format 8.
     #[n(181)]
     MayResume(#[n(0)] Box<Descriptor>),
+    /// `Laggards`, from the leader of the key's range. Format 8.
+    #[n(182)]
+    Laggards(#[n(0)] Key),
+    /// `Rows`: the callee's notes of batches that have ended, and have a part in the span. Format 8.
+    #[n(183)]
+    ListEndedBatches {
+        #[n(0)]
+        span: Span,
+        #[cbor(n(1), with = "format::bytes")]
+        from: Bytes,
+    },
 }
 
 impl Op {
@@ -363,6 +374,19 @@ impl Op {
         };
         !Span::system().contains(first_read)
     }
+}
+
+/// The members of a range that may lack something that it had committed before they were asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Laggards {
+    #[n(0)]
+    pub nodes: Vec<oncekv_types::NodeId>,
+    /// The range's.
+    #[n(1)]
+    pub span: Span,
+    /// A replica that has reached this has all of that.
+    #[n(2)]
+    pub stamp: Stamp,
 }
 
 /// An attempt at a write, whose leader has not said how it ended.
@@ -557,6 +581,9 @@ pub enum Reply {
         #[n(1)]
         next: oncekv_types::MoveName,
     },
+    /// Format 8.
+    #[n(182)]
+    Laggards(#[n(0)] Laggards),
     /// Format 8. The end of its log, if it is complete.
     #[n(180)]
     Stopped(#[n(0)] Position),

@@ -12,6 +12,7 @@ pub mod recover;
 pub mod repair;
 pub mod rules;
 pub mod status;
+mod strays;
 pub mod top;
 pub mod upgrade;
 pub mod verify;

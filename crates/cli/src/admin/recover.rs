@@ -7,6 +7,7 @@ use super::cut_off;
 use super::{
     audit::{LOST_PIECES, find_all_broken},
     describe,
+    strays::MovedValue,
 };
 use crate::{
     connect::Cluster,
@@ -15,12 +16,15 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_client::Error;
-use oncekv_placement::rescue::{self, Rescue, TooFew};
+use oncekv_placement::{
+    rescue::{self, Rescue, TooFew},
+    strays,
+};
 use oncekv_service::{Answer, Request, Response, Setback, Setbacks};
-use oncekv_types::{Key, RangeId, Space, Span, Tally, checksum};
+use oncekv_types::{Key, NodeId, RangeId, Space, Span, Tally, checksum};
 use serde::Serialize;
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const REQUESTS_AT_ONCE: usize = 512;
 
@@ -61,6 +65,11 @@ struct Plan {
     /// The survivors whose lost drives are given up.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     with_lost_drives: Vec<String>,
+    /// With no steps: how many moved values an earlier recovery has left with no name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nameless_values: Option<usize>,
+    #[serde(skip)]
+    with_strays: Vec<NodeId>,
     /// It is no part of the code, since a survivor may yet learn that some have committed.
     #[serde(skip)]
     unapplied: Vec<Unapplied>,
@@ -84,8 +93,8 @@ impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         let nothing = || cluster.report(json!({ "steps": [] }), "Nothing to recover: every known range has a majority");
         warn("Asking each node and range whether it serves. One that does not takes a while to say so.");
-        let plan = Plan::make(cluster).await?;
-        if plan.steps.is_empty() {
+        let mut plan = Plan::make(cluster).await?;
+        if plan.steps.is_empty() && plan.nameless_values.is_none() {
             return nothing();
         }
         let Some(code) = self.accept_data_loss else {
@@ -93,13 +102,15 @@ impl Options {
                 .report(json!({ "plan": plan, "unapplied": plan.unapplied, "code": plan.code() }), plan.preview());
         };
         ensure!(code == plan.code(), "that is not the code of what would happen now; preview `oncekv recover` again");
-        warn(format_args!(
-            "Waiting {} s. Keep the lost nodes stopped: after that long they can't serve their old ranges again.",
-            rescue::WAIT.as_secs()
-        ));
-        cut_off::wait_while_stopped(cluster, &plan.unreachable, rescue::WAIT).await?;
-        let mut plan = Plan::make(cluster).await?;
-        ensure!(code == plan.code(), "the cluster has changed meanwhile; preview `oncekv recover` again");
+        if !plan.steps.is_empty() {
+            warn(format_args!(
+                "Waiting {} s. Keep the lost nodes stopped: after that long they can't serve their old ranges again.",
+                rescue::WAIT.as_secs()
+            ));
+            cut_off::wait_while_stopped(cluster, &plan.unreachable, rescue::WAIT).await?;
+            plan = Plan::make(cluster).await?;
+            ensure!(code == plan.code(), "the cluster has changed meanwhile; preview `oncekv recover` again");
+        }
         let planned = Vec::from_iter(plan.steps.drain(..).map(|step| step.rescue));
         let (count, left) = (planned.len(), rescue::vouch(asker(cluster), planned, &plan.unreachable).await);
         plan.set_steps(left.map_err(anyhow::Error::msg)?);
@@ -109,23 +120,36 @@ impl Options {
         }
         plan.keys_to_check().for_each(warn);
         let (mut setbacks, mut more_in_logs) = (Vec::new(), BTreeMap::<_, u64>::new());
-        let preparations = plan.steps.iter().filter_map(|step| Some((step, step.rescue.preparation()?)));
-        for (step, request) in preparations.chain(plan.steps.iter().map(|step| (step, step.rescue.request()))) {
-            let advice = || format!("{}; make sure that the other nodes are up, and preview again", step.keys);
-            let Response::Setbacks(Setbacks { keys, more }) = cluster.maintain(request).await.with_context(advice)?
-            else {
-                continue;
+        let mut moved = Vec::new();
+        let mut take = |stray: &_, fate| MovedValue::take(stray, fate).map(|value| moved.push(value));
+        let advice = |step: &Step| format!("{}; make sure that the other nodes are up, and preview again", step.keys);
+        for (step, request) in plan.steps.iter().filter_map(|step| Some((step, step.rescue.preparation()?))) {
+            cluster.maintain(request).await.with_context(|| advice(step))?;
+        }
+        for step in &plan.steps {
+            let answer = cluster.maintain(step.rescue.request()).await.with_context(|| advice(step))?;
+            let Setbacks { keys, more } = match answer {
+                Response::Setbacks(setbacks) => setbacks,
+                _ => Setbacks { keys: Vec::new(), more: 0 },
             };
             // At once, since a later step may fail.
             for (key, setback) in keys {
                 warn(format_args!("{}: {}", name(&key), explain(setback)));
-                setbacks.push(json!({ "key": name(&key), "setback": setback }));
+                setbacks.push((name(&key), setback));
             }
             if more > 0 {
                 warn(format_args!("The log of {} names {} like these", step.node, counted(more, "more key")));
                 *more_in_logs.entry(&step.node).or_default() += more;
             }
+            // Whatever fails here is tried again below.
+            _ = strays::name_large(asker(cluster), &plan.with_strays, &mut take).await;
         }
+        let unsettled = strays::settle_all(asker(cluster), &plan.with_strays, &mut take).await;
+        let given = BTreeSet::from_iter(moved.iter().filter_map(|value| value.key.as_ref()));
+        let setbacks = Vec::from_iter(setbacks.into_iter().map(|(key, setback)| {
+            let is_back = setback == Setback::Removed && given.contains(&key);
+            json!({ "key": key, "setback": if is_back { Setback::Older } else { setback } })
+        }));
         if plan.steps.iter().any(|step| step.merged) {
             warn(
                 "If the damage took outcomes of idempotency keys, a merged range refuses writes that have such a \
@@ -135,14 +159,21 @@ impl Options {
         let broken = broken_large_values(cluster).await;
         let recovered = counted(plan.steps.len() as u64, "range");
         cluster.report(
-            json!({ "recovered": plan, "only_waited": spared, "unapplied": plan.unapplied, "setbacks": setbacks, "more_setbacks_in_logs": more_in_logs, "broken_large_values": broken }),
+            json!({ "recovered": plan, "only_waited": spared, "unapplied": plan.unapplied, "setbacks": setbacks, "moved": moved, "more_setbacks_in_logs": more_in_logs, "broken_large_values": broken }),
             format_args!("Recovered {recovered}, each with one replica for now"),
         )?;
         if !cluster.json {
             say("Next: `oncekv status`. If some keys are still unavailable, preview `oncekv recover` again")?;
             say("Next: start the lost nodes with empty folders, or add new ones; then `oncekv verify`")?;
         }
-        Ok(())
+        let cause = match unsettled {
+            Ok(0) => return Ok(()),
+            Ok(_) => "some nodes or ranges don't answer".into(),
+            Err(cause) => cause,
+        };
+        bail!(
+            "moved values may still have no name: {cause}. The nodes keep them; once that has ended, preview `oncekv recover` again"
+        )
     }
 }
 
@@ -172,8 +203,11 @@ impl Plan {
                 lost.join(", ")
             );
         }
-        let rescue::Plan { unreachable, partial, with_lost_drives, rescues, .. } = plan;
-        let mut plan = Self { unreachable, partial, with_lost_drives, steps: Vec::new(), unapplied: Vec::new() };
+        let rescue::Plan { unreachable, partial, with_lost_drives, rescues, with_strays, .. } = plan;
+        let asked = if rescues.is_empty() { &with_strays[..] } else { &[] };
+        let (held, _) = strays::list(&mut asker(cluster), asked, false).await.map_err(anyhow::Error::msg)?;
+        let (nameless_values, steps, unapplied) = (Some(held.len()).filter(|&count| count > 0), Vec::new(), Vec::new());
+        let mut plan = Self { unreachable, partial, with_lost_drives, nameless_values, with_strays, steps, unapplied };
         plan.set_steps(rescues);
         Ok(plan)
     }
@@ -208,6 +242,14 @@ impl Plan {
     }
 
     fn preview(&self) -> String {
+        let go_ahead = format!("To go ahead: oncekv recover --accept-data-loss {}", self.code());
+        if let Some(count) = self.nameless_values {
+            return format!(
+                "PREVIEW: an earlier recovery has left {} with no name. Nothing has changed yet.\n\
+                 Each gets its new or its old name, if that is free. The others are saved in the current directory.\n{go_ahead}",
+                counted(count as u64, "moved value")
+            );
+        }
         let mut lines = vec![format!(
             "PREVIEW: {} can't serve. Nothing has changed yet.",
             counted(self.steps.len() as u64, "range")
@@ -280,7 +322,7 @@ impl Plan {
                     .into(),
             );
         }
-        lines.push(format!("To go ahead: oncekv recover --accept-data-loss {}", self.code()));
+        lines.push(go_ahead);
         lines.join("\n")
     }
 }
@@ -300,7 +342,7 @@ async fn broken_large_values(cluster: &Cluster) -> Option<Vec<String>> {
 }
 
 /// The store's own keys, such as pieces of large values, have their space in front.
-fn name(key: &Key) -> String {
+pub(super) fn name(key: &Key) -> String {
     if Span::prefix(Key::new(Space::User, "")).contains(key) { key.name().into() } else { format!("{key:?}") }
 }
 

@@ -8,7 +8,7 @@ use crate::{
     cx::Cx,
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, Shared, survive},
-    upkeep::{has_orphans, moves},
+    upkeep::{ended_batches, has_orphans, retained},
 };
 use oncekv_service::{Request, Response};
 use oncekv_storage::{Erasing, disk::Scope};
@@ -88,10 +88,13 @@ impl Purges {
             let reason = "its replicas are behind, or still being moved; try again once `oncekv status` is healthy";
             return Ok(PurgeProgress::Failed(reason.into()));
         }
-        // Each replica here has caught up, so they stand in for nothing.
-        if survive(moves::release(&self.cx, |_| async { Ok(true) }).await)?.is_none() {
-            return Ok(PurgeProgress::Failed("its disk is stalled".into()));
+        if survive(retained::release_all_but_strays(&self.cx, &self.router).await)? != Some(true) {
+            let reason = "it may keep moved values that a recovery has left with no name; preview `oncekv recover`";
+            return Ok(PurgeProgress::Failed(reason.into()));
         }
+        // One that is up has to catch up for this purge.
+        let is_down = |node| self.cx.env(|env| env.peers.is_pinged_in_vain(node));
+        let has_no_notes = survive(ended_batches::sweep(&self.cx, &self.router, is_down).await)? == Some(true);
         self.cx.env(|env| {
             env.renew_lasting_routes();
             env.store.start_erasing(scope);
@@ -99,7 +102,11 @@ impl Purges {
         loop {
             match self.cx.env(|env| env.store.erasing()) {
                 Erasing::UnderWay(doing) => self.show(PurgeProgress::UnderWay(doing.into())),
-                Erasing::Finished => return Ok(PurgeProgress::Finished),
+                Erasing::Finished if has_no_notes => return Ok(PurgeProgress::Finished),
+                Erasing::Finished => {
+                    let reason = "it keeps the names of keys in batches that a node has missed, until that one is back";
+                    return Ok(PurgeProgress::Failed(reason.into()));
+                }
                 Erasing::Failed(reason) => return Ok(PurgeProgress::Failed(reason)),
             }
             self.cx.tick().await;

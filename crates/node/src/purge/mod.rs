@@ -13,15 +13,19 @@ pub use local::Purges;
 pub use old_names::{erase_moves, list_moves};
 pub use unmarked::Unmarked;
 
-use crate::{cx::Cx, reads, recovery::ValueRepair, task::Served, upkeep::erase_tombstones, writes::Leader};
+use crate::{
+    reads::{self, Sources},
+    task::Served,
+    upkeep::erase_tombstones,
+    writes::Leader,
+};
 use oncekv_types::{Span, Stamp, Step, VersionsLeft};
 use oncekv_wire::RowKind;
 
 /// The keys that it passes keep nothing of what was deleted or overwritten before it began. Unless the purge covers them,
 /// that holds only for what other keys had.
 pub async fn step(
-    cx: &Cx,
-    repair: &ValueRepair,
+    Sources { cx, router, repair, .. }: Sources<'_>,
     leader: &Leader,
     passed: &Unmarked,
     span: Span,
@@ -33,7 +37,7 @@ pub async fn step(
     if is_covered {
         end = leader.installs.drop_outside_copies(cx, part.clone()).await?;
     } else if let Some(up_to) = names_up_to {
-        end = old_names::erase_all_up_to(cx, part.clone(), up_to).await?;
+        end = old_names::erase_all_up_to(cx, router, part.clone(), up_to).await?;
     }
     if end == span.start {
         return Ok((Step { keys: 0, next: end }, VersionsLeft::default()));
@@ -46,7 +50,7 @@ pub async fn step(
             RowKind::DirtyBundle => part.end,
             // Dropping the bases begins with a wait for these.
             RowKind::Intent => part.end,
-            RowKind::Move => old_names::erase_moves_from(cx, part).await?,
+            RowKind::Move => old_names::erase_moves_from(cx, router, part).await?,
             RowKind::Receipt => names::drop_names(cx, part).await?,
         };
         if end == span.start {

@@ -44,35 +44,13 @@ pub struct Forcing {
     cx: Cx,
     repair: Arc<ValueRepair>,
     repeats: Shared<BTreeMap<RangeId, Vec<Repeat>>>,
-    /// The generations from which and to which [`Self::apply_log`] has taken a range's keys. That outdates no preview.
-    applied: Shared<BTreeMap<RangeId, (Generation, Generation)>>,
 }
 
 type Repeat = Sender<Result<Response, Refusal>>;
 
 impl Forcing {
     pub fn new(cx: Cx, repair: Arc<ValueRepair>) -> Self {
-        Self { cx, repair, repeats: Shared::default(), applied: Shared::default() }
-    }
-
-    /// Serves [`oncekv_service::Request::ApplyLog`].
-    pub async fn apply_log(&self, range: RangeId) -> Served<Response> {
-        let cx = &self.cx;
-        refuse_if_written_off(cx)?;
-        stops::stop(cx, cx.env(|env| env.id), range).await?;
-        let before = cx.with(|replicas, _| replicas.get(range).map(|own| own.range().clone()));
-        let Some(Descriptor { span, generation, .. }) = before else { return Ok(Response::Done) };
-        cx.with(|replicas, env| replicas::unapplied_moves::apply_writes(replicas, env, range))?;
-        let after = cx.with(|replicas, _| replicas.owners_within(&span).map(|it| it.generation).max());
-        if let Some(after) = after.filter(|&after| after > generation) {
-            self.applied.with(|applied| applied.insert(range, (generation, after)));
-        }
-        // A restart would otherwise leave them unapplied again.
-        let checkpoint = cx.env(|env| env.store.request_checkpoint());
-        while cx.env(|env| env.store.checkpointed()) < checkpoint {
-            cx.tick().await;
-        }
-        Ok(Response::Done)
+        Self { cx, repair, repeats: Shared::default() }
     }
 
     /// Serves [`Op::MayResume`].
@@ -88,14 +66,9 @@ impl Forcing {
         if is_founded || is_under_way { Err(Error::Unavailable.into()) } else { Ok(()) }
     }
 
-    pub async fn force(&self, mut lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
+    pub async fn force(&self, lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
         refuse_if_written_off(&self.cx)?;
         let range = lost.id;
-        if let Some((before, after)) = self.applied.with(|applied| applied.get(&range).copied())
-            && (before..after).contains(&lost.generation)
-        {
-            lost.generation = after;
-        }
         let (repeat, first_answer) = oneshot::channel();
         if self.repeats.with(|repeats| repeats.get_mut(&range).map(|waiting| waiting.push(repeat))).is_some() {
             return first_answer.await.map_err(|_| Fail::Lost)?.map_err(Fail::Refused);
@@ -163,7 +136,9 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
         }
     }
     gather_logs(cx, repair, &lost, &sources, &mut remains).await?;
-    for key in super::open_batches::keys(cx, &lost.span, &others).await? {
+    let open = super::open_batches::keys(cx, &lost.span, &others).await?;
+    let ended = super::open_batches::ended(cx, &lost.span, &others).await?;
+    for key in BTreeSet::from_iter(ended.into_iter().flat_map(|note| [note.own, note.other]).chain(open)) {
         remains.note(key, oncekv_service::Setback::Torn);
     }
     await_room_for_receipts(cx, &lost.span, &remains).await?;

@@ -6,7 +6,6 @@ use crate::{
     replicas::{
         Replica, Replicas,
         decide::{Decision, decide},
-        unapplied_moves,
     },
     task::{FIND_WITHIN, Served, survive},
 };
@@ -20,7 +19,6 @@ use std::collections::BTreeMap;
 /// Those with a leader too, so that no old copy is forced over keys that another range still serves.
 pub fn replica_states(replicas: &Replicas, env: &Env) -> Served<Response> {
     let worst_drive = env.store.metrics().worst_drive();
-    let may_retain = unapplied_moves::may_retain(replicas, env.store.view())?;
     let state = |replica: &Replica| {
         Ok(ReplicaState {
             range: replica.range().clone(),
@@ -30,7 +28,8 @@ pub fn replica_states(replicas: &Replicas, env: &Env) -> Served<Response> {
             tally: tally_after_log(replica, env.store.view())?,
             was_written_off: env.settings.was_written_off.then_some(true),
             worst_drive,
-            must_apply_log: (may_retain && unapplied_moves::last_write(replica).is_some()).then_some(true),
+            must_apply_log: None,
+            format: Some(env.formats.active()),
             unapplied: Some(unapplied(replica.group())),
         })
     };

@@ -1,8 +1,9 @@
 //! Applies a batch's entries. None reads or writes a value: an item only goes from one key of the range to another, or to both.
 
 use super::{
+    arrivals::Arrival,
     intents::{self, Aim, Intent, Taking},
-    tombstones,
+    retained, tombstones,
     watchers::Fate,
     write::{Applying, too_many_versions},
 };
@@ -60,6 +61,7 @@ impl Applying<'_> {
                     self.carry_out(key, &intent, &as_of)?;
                 }
                 if !prepared.is_empty() {
+                    self.note_part(holder.batch);
                     self.add_intent(&holder.home, &Intent::new(holder.clone(), Aim::Committed(prepared)));
                 }
             }
@@ -89,7 +91,7 @@ impl Applying<'_> {
     }
 
     pub fn resolve(&mut self, Resolution { batch, is_committed, keys, .. }: Resolution) -> Result<()> {
-        let as_of = Some(self.as_of);
+        let (as_of, mut is_noted) = (Some(self.as_of), false);
         for key in &keys {
             if let Some(intent) = self.unlock(key, batch)?.filter(|it| is_committed || it.aim == Aim::Discard) {
                 if let Aim::Take(Taking { from, .. }) = &intent.aim
@@ -98,7 +100,14 @@ impl Applying<'_> {
                     self.keep_before_move(from, None, &keeping)?;
                 }
                 self.carry_out(key, &intent, |_| as_of)?;
+                if intent.aim.changes() && !std::mem::replace(&mut is_noted, true) {
+                    self.replicas.note_ended_batch(self.env, batch, key, &intent.holder.home);
+                }
             }
+        }
+        // Its keys may be spread over several entries.
+        if is_committed && self.replicas.at(self.range).stamps.intents == 0 {
+            self.note_part(batch);
         }
         Ok(())
     }
@@ -106,8 +115,26 @@ impl Applying<'_> {
     pub fn erase_decision(&mut self, holder: &Holder) -> Result<()> {
         if let Some(decision) = intents::decision(self.env.store.view(), holder)? {
             self.remove_intent(&holder.home, &decision);
+            self.note_part(holder.batch);
+            let Aim::Committed(spans) = &decision.aim else { unreachable!("{decision:?} is filed as a decision") };
+            spans
+                .iter()
+                .for_each(|span| self.replicas.note_ended_batch(self.env, holder.batch, &holder.home, &span.start));
         }
         Ok(())
+    }
+
+    fn note_part(&mut self, batch: BatchId) {
+        let part = Arrival::part(self.replicas.at(self.range).range(), batch);
+        self.replicas.arrivals.note(part);
+    }
+
+    /// Whether the key's range here has applied its part. A checkpoint may have that, so that no replay brings it again.
+    fn has_part_at(&self, key: &Key, holder: &Holder) -> Result<bool> {
+        let Some(own) = self.replicas.owner(key) else { return Ok(false) };
+        let may_have_decision = own.stamps.intents > 0 && own.range().span.contains(&holder.home);
+        Ok(self.replicas.arrivals.has(Arrival::part(own.range(), holder.batch))
+            || (may_have_decision && intents::decision(self.env.store.view(), holder)?.is_some()))
     }
 
     /// It changes nothing. With an error, the entry has that fate.
@@ -191,7 +218,12 @@ impl Applying<'_> {
             Aim::Keep | Aim::Committed(_) => {}
             Aim::Give => keeping.iter().try_for_each(|keeping| self.keep_before_move(key, None, keeping))?,
             Aim::Discard | Aim::Delete => {
-                moves_to.iter().try_for_each(|to| self.note_departure(key, to))?;
+                if let Some(to) = moves_to {
+                    if self.has_part_at(&to.key, holder)? {
+                        self.replicas.arrivals.note(Arrival::Version(to.version));
+                    }
+                    self.note_departure(key, to)?;
+                }
                 let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(key)?;
                 // A move between ranges ends with such a delete.
                 old.iter().for_each(|old| self.env.store.writable(self.replicas.custody).note_passed_on(key, old));
@@ -218,11 +250,16 @@ impl Applying<'_> {
                 stamps.last_move = stamps.last;
                 let item = taking.item(&taken.item, stamps.last, keeping.as_ref());
                 stamps.marks_all_bases &= taking.has_own_base || item.keeps_earlier() == item.has_moved_base();
-                if !taking.is_shared && !taking.from.is_staged() {
+                if taking.from.is_staged() {
+                    self.replicas.arrivals.note(Arrival::Version(taking.version));
+                } else if !taking.is_shared {
                     self.note_rename(&taking.from, &taken, key, taking.version);
                 }
                 let give = if taking.is_shared { Self::share } else { Self::rename };
                 give(self, (&taking.from, &taken), key, old.as_deref(), item, as_of(old.as_deref()))?;
+                if taking.from.is_staged() && !taken.needs_repair() {
+                    retained::release_arrived(self.replicas, self.env, taking.version)?;
+                }
             }
         }
         Ok(())

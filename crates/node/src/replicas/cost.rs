@@ -204,10 +204,13 @@ impl<'a> Sum<'a> {
         }
     }
 
-    /// A short index drops the record at once, unless a member is away.
+    /// A short index drops the record at once, unless a member of either name's range is away.
     fn record_move(&mut self, from: &Key, to: &Key) {
         self.cost.row_bytes += move_bytes(from, to);
-        if self.replica.range().nodes().any(|node| node != self.env.id && !self.env.peers.is_up(node)) {
+        let Env { id, peers, routes, .. } = self.env;
+        if self.replica.range().nodes().any(|node| node != *id && !peers.is_up(node))
+            || routes.find(to).is_some_and(|route| route.range.nodes().any(|node| peers.is_pinged_in_vain(node)))
+        {
             self.grow(move_bytes(from, to), None);
         }
     }

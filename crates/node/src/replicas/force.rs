@@ -6,7 +6,7 @@ use super::{
     dirty, intents, merged_histories, other_logs,
     remains::{Remains, precedes},
     replica::{Phase, Replica},
-    retained, rows, settle, spares,
+    rows, settle, spares,
     standing::Title,
     table::{NEVER_AGAIN, Replicas},
     watchers::Fate,
@@ -88,7 +88,6 @@ pub fn refound(
         }
         remains.name_outdated(env.store.view(), &lost.span)?;
     }
-    let returns = retained::plan_returns(replicas, env.store.view(), &lost.span)?;
     remains.name_missed_moves(replicas, env.store.view())?;
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
@@ -107,7 +106,6 @@ pub fn refound(
     }
     let mixes_copies = is_merged || !remains.older.is_empty();
     give_up_missing_values(replicas, env, &lost.span, remains)?;
-    retained::give_back(replicas, env, returns, remains)?;
     if mixes_copies {
         let setbacks = merged_histories::mend(env.store.writable(replicas.custody), &lost.span)?;
         setbacks.into_iter().for_each(|(key, setback)| remains.note(key, setback));

@@ -45,51 +45,34 @@ pub fn any_since(view: &View, key: &Key, stamp: Stamp) -> Result<Option<Move>> {
     Ok(few.into_iter().filter(|moved| moved.stamp > stamp).min_by_key(|moved| moved.stamp))
 }
 
+pub fn get(view: &View, name: &MoveName) -> Result<Option<Move>> {
+    view.row(NodeTable::Moves, &row_name(name))
+}
+
 /// It spares one with a greater stamp, which a later move has left.
 pub(super) fn erase(store: &mut Store, name: &MoveName, up_to: Stamp) -> Result<()> {
-    let name = row_name(name);
-    if store.view().row::<Move>(NodeTable::Moves, &name)?.is_some_and(|moved| moved.stamp <= up_to) {
-        store.delete_row(NodeTable::Moves, &name);
+    if get(store.view(), name)?.is_some_and(|moved| moved.stamp <= up_to) {
+        store.delete_row(NodeTable::Moves, &row_name(name));
     }
     Ok(())
 }
 
-/// Whether an intent here is to give the new name its value.
-pub fn is_pending(replicas: &Replicas, view: &View, to: &Destination) -> Result<bool> {
-    let Some(owner) = replicas.owner(&to.key) else { return Ok(false) };
-    Ok(intents::get(view, owner, &to.key)?.is_some_and(|intent| intent.takes(to.version)))
-}
-
-/// Whether the new name has the very version that the move has given it.
-pub fn is_there(view: &View, to: &Destination) -> Result<bool> {
-    Ok(view.item(&to.key)?.is_some_and(|own| own.item.version == to.version))
-}
-
-/// Whether a move from the key since then may have no record here. A copy takes the items before the records.
-pub fn may_lack_records(replicas: &Replicas, key: &Key, since: Stamp) -> bool {
-    !replicas.owner(key).is_some_and(|owner| owner.is_complete() && owner.range().recovered_at < Some(since))
-}
-
-/// Whether the value may have left its new name by such a move.
-pub fn may_have_gone_on(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Move) -> Result<bool> {
-    Ok(may_lack_records(replicas, &to.key, *stamp) && !is_there(view, to)?)
-}
-
-/// Whether the move's new name here has the value, has had it, or is about to take it.
+/// Whether the move's new name here seems to have had the value, or is about to take it. Clocks can mislead it, so it only
+/// chooses which keys a forced recovery names.
 pub fn has_arrived(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Move) -> Result<bool> {
-    if is_there(view, to)? {
+    let own = view.item(&to.key)?.map(|own| own.item);
+    if own.as_ref().is_some_and(|own| own.version == to.version) {
         return Ok(true);
     }
     if let Some(owner) = replicas.owner(&to.key) {
         // A forced recovery raises the stamps past all that it has lost.
         let well_after = Stamp::at(ClusterTime(stamp.reached_at().0 + CLOCKS_DIFFER_MS));
         let is_past = owner.stamps().last >= well_after && owner.range().recovered_at.is_none_or(|at| at < *stamp);
-        if is_past || is_pending(replicas, view, to)? {
+        if is_past || intents::get(view, owner, &to.key)?.is_some_and(|intent| intent.takes(to.version)) {
             return Ok(true);
         }
     }
-    Ok(view.item(&to.key)?.map(|own| own.item.stamp()).max(tombstones::get(view, &to.key)?.map(|it| it.stamp))
-        >= Some(*stamp))
+    Ok(own.map(|own| own.stamp()).max(tombstones::get(view, &to.key)?.map(|it| it.stamp)) >= Some(*stamp))
 }
 
 impl Applying<'_> {

@@ -176,7 +176,7 @@ pub fn bounds(span: &Span) -> (Vec<u8>, Vec<u8>) {
 }
 
 /// Those that are filed under the key.
-pub(super) fn of<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Bytes, Receipt)>> + use<'a> {
+pub fn of<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Bytes, Receipt)>> + use<'a> {
     records::receipts(view, &escape(key), &escape(&key.successor()))
 }
 

@@ -80,6 +80,7 @@ pub struct Replicas {
     pub outrun: Outrun,
     pub(super) leftovers: Leftovers,
     pub absent: Absent,
+    pub arrivals: super::arrivals::Arrivals,
     pub(super) fates: Fates,
     pub(super) directories: std::sync::Arc<super::directories::Directories>,
     pub(super) briefs: Briefs,
@@ -87,6 +88,8 @@ pub struct Replicas {
     pub(super) fork: Option<Fork>,
     /// Whether there may be [retained](super::retained) values that nobody is looking at.
     pub may_retain: bool,
+    /// The same for [ended batches](super::ended_batches).
+    pub may_have_ended_batches: bool,
     /// In order. Each entry is looked up a dozen times, so it is hashed.
     by_range: IndexMap<RangeId, Box<Replica>, FxBuildHasher>,
     /// Those that own keys, by their first.
@@ -112,8 +115,10 @@ impl Replicas {
             holds: Holds::default(),
             outrun: Outrun::default(),
             may_retain: false,
+            may_have_ended_batches: false,
             leftovers: Leftovers::default(),
             absent: Absent::default(),
+            arrivals: Default::default(),
             fates: Fates::default(),
             directories: Default::default(),
             briefs: Briefs::default(),

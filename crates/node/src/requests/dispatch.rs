@@ -220,20 +220,13 @@ impl Services {
             // Purges.
             Request::DropBases(span) => hop.at(leader_of(&span.start), async move {
                 let (step, _) =
-                    purge::step(cx, &self.repair, &self.leader, &self.unmarked, span.clone(), true, None).await?;
+                    purge::step(self.sources(), &self.leader, &self.unmarked, span.clone(), true, None).await?;
                 Ok(Response::Step(step))
             }),
             Request::PurgeStep { span, is_covered, names_up_to } => hop.at(leader_of(&span.start), async move {
-                let (step, left) = purge::step(
-                    cx,
-                    &self.repair,
-                    &self.leader,
-                    &self.unmarked,
-                    span.clone(),
-                    *is_covered,
-                    *names_up_to,
-                )
-                .await?;
+                let (step, left) =
+                    purge::step(self.sources(), &self.leader, &self.unmarked, span.clone(), *is_covered, *names_up_to)
+                        .await?;
                 Ok(if names_up_to.is_some() { Response::Step(step) } else { Response::PurgeStep(step, left) })
             }),
             Request::ListMoves { first, end, targets } => hop.at(reader_of(&first.from), async move {
@@ -241,7 +234,7 @@ impl Services {
             }),
             Request::EraseMoves(names) => hop
                 .at(names.first().map_or(Server::Here, |first| leader_of(&first.from)), async move {
-                    purge::erase_moves(cx, names.clone()).await.map(Response::Step)
+                    purge::erase_moves(cx, &self.router, names.clone()).await.map(Response::Step)
                 }),
             Request::TrimRange(bound) => {
                 hop.at(leader_of(bound), purge::trim(cx, bound.clone()).map_ok(Response::Bound))
@@ -261,7 +254,10 @@ impl Services {
                 recovery::fill_gaps_in_routes(cx, *node).and_then(|()| self.call_node(*node, request.clone())).boxed()
             }
             Request::Replicas { .. } => now(cx.with(|replicas, env| recovery::replica_states(replicas, env))),
-            Request::ApplyLog { node, range } => hop.at(Server::Node(*node), self.forcing.apply_log(*range)),
+            Request::ApplyLog { node, .. } => hop.at(Server::Node(*node), ready(Ok(Response::Done))),
+            Request::Strays { node, step } => {
+                hop.at(Server::Node(*node), recovery::strays::serve(self.sources(), &self.forwarder, step.clone()))
+            }
             Request::ForceRange { node, range, survivors } => {
                 hop.at(Server::Node(*node), self.forcing.force(range.clone(), survivors.clone()))
             }

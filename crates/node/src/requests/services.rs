@@ -15,7 +15,7 @@ use crate::{
     scheduler::Caller,
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, Fail, Served, Shared},
-    upkeep::moves,
+    upkeep::{laggards, moves},
     writes::{Attempt, Forwarder, Leader, batches, spans},
 };
 use oncekv_codec::Encoded;
@@ -185,6 +185,8 @@ impl Services {
             }
             Op::StopReplica(range) => recovery::stops::stop(&self.cx, from, range).await.map(Reply::Stopped),
             Op::MayResume(stopped) => self.forcing.may_resume(&stopped).map(|()| DONE),
+            Op::Laggards(key) => Box::pin(laggards::find(&self.cx, &key)).await.map(Reply::Laggards),
+            Op::ListEndedBatches { span, from } => recovery::list_ended_batches(&self.cx, span, from).await,
             Op::OpenBatches(span) => recovery::list_open_batches(&self.cx, span).await,
             Op::Whereabouts(to) => Box::pin(moves::whereabouts(&self.cx, to)).await,
             Op::MovesInto { span, first } => Box::pin(recovery::list_moves_into(&self.cx, span, first)).await,

@@ -2,10 +2,13 @@
 
 mod ageing;
 pub mod bundles;
+pub mod ended_batches;
 mod erasure;
 mod expiry;
+pub mod laggards;
 pub mod moves;
 mod orphans;
+pub mod retained;
 mod survey;
 mod tombstones;
 

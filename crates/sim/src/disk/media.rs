@@ -184,7 +184,9 @@ impl Media {
         let mut files = self.files.iter().chain(self.drives.iter().flat_map(|drive| &drive.files));
         (files.find_map(|file| in_file("exists", file)))
             .or_else(|| self.removed.iter().find_map(|file| in_file("has been removed", file)))
-            .or_else(|| self.index.all_rows_ever().any(has_them).then(|| "the index".into()))
+            .or_else(|| {
+                self.index.all_rows_ever().find(|row| has_them(row)).map(|row| format!("the index, as {row:?}"))
+            })
     }
 
     pub(super) fn usage(&self) -> Usage {

@@ -61,6 +61,7 @@ pub enum Table {
     Owners = b't' as isize,
     Unlisted = b'u' as isize,
     Spares = b'v' as isize,
+    EndedBatches = b'w' as isize,
     Extents = b'x' as isize,
     Claims = b'y' as isize,
 }
@@ -74,6 +75,7 @@ pub enum NodeTable {
     Tombstones,
     Receipts,
     Moves,
+    EndedBatches,
 }
 
 impl From<NodeTable> for Table {
@@ -85,6 +87,7 @@ impl From<NodeTable> for Table {
             NodeTable::Tombstones => Self::Tombstones,
             NodeTable::Receipts => Self::Receipts,
             NodeTable::Moves => Self::Moves,
+            NodeTable::EndedBatches => Self::EndedBatches,
         }
     }
 }

@@ -168,6 +168,8 @@ fn calls() {
         Op::WriteAhead { version: UNIQUE, blob: value(), sent: oncekv_types::ClusterTime(5) },
         Op::StopReplica(descriptor().id),
         Op::MayResume(descriptor().into()),
+        Op::Laggards(key()),
+        Op::ListEndedBatches { span: span(), from: "f".into() },
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -263,6 +265,11 @@ fn replies() {
         Reply::Serial(1),
         Reply::Encoded { blob: value(), form: oncekv_types::Form::Compressed { stored: value().fingerprint() } },
         Reply::Stopped(POSITION),
+        Reply::Laggards(oncekv_wire::Laggards {
+            nodes: vec![oncekv_types::NodeId(1)],
+            span: span(),
+            stamp: oncekv_types::Stamp(2),
+        }),
     ]);
     golden.variants([Merge::None, Merge::Absorbing(descriptor()), Merge::Frozen(POSITION)]);
     golden.variants([Refusal::Elsewhere(Some(route().into())), Refusal::Failed(Error::NoSpace), Refusal::NeedsValue]);

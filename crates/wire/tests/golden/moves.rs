@@ -27,3 +27,22 @@ fn the_record_of_a_move() {
     golden.record(RowHorizons { last_unrecorded_move: Stamp(5), ..RowHorizons::default() });
     insta::assert_snapshot!(golden);
 }
+
+pub fn strays() -> oncekv_service::Strays {
+    let (id, old_name, new_name) = (Key::retained(UNIQUE), key(), Key::END);
+    let stray = oncekv_service::Stray { id, old_name, new_name, is_certain: true, stamp: oncekv_types::Stamp(2) };
+    oncekv_service::Strays { found: vec![stray], undecided: 3, next: Some(key()) }
+}
+
+#[test]
+fn the_steps_for_strays_keep_their_bytes() {
+    use oncekv_service::StrayStep;
+    let mut golden = Golden::default();
+    golden.variants([
+        StrayStep::List { from: key(), only_large: true },
+        StrayStep::Give { id: Key::END, name: key() },
+        StrayStep::Read(key()),
+        StrayStep::Drop(key()),
+    ]);
+    insta::assert_snapshot!(golden);
+}

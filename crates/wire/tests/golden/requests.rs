@@ -132,6 +132,7 @@ fn requests() {
         Request::PollCheck { node, check: UNIQUE, series: None },
         Request::Replicas { node },
         Request::ApplyLog { node, range: descriptor().id },
+        Request::Strays { node, step: oncekv_service::StrayStep::Read(key()) },
         Request::ForceRange { node, range: descriptor(), survivors: None },
         Request::GetWithin { key: key(), room_bytes: 1, range: None },
         Request::RequireFormat(Format(3)),
@@ -296,6 +297,7 @@ fn answers() {
         Response::Changed,
         Response::ClocksLeapt(6),
         Response::HasMoved,
+        Response::Strays(crate::moves::strays()),
         Response::Copies(oncekv_service::KnownCopies {
             serial: 1,
             prefixes: vec!["a".into()],
@@ -318,6 +320,7 @@ fn answers() {
             unapplied: None,
             worst_drive: None,
             must_apply_log: None,
+            format: None,
         }]),
         Response::Replicas(vec![ReplicaState {
             was_written_off: None,
@@ -329,6 +332,7 @@ fn answers() {
             unapplied: None,
             worst_drive: Some(oncekv_types::DriveState::Lost),
             must_apply_log: Some(true),
+            format: None,
         }]),
         Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()), process: None }),
         Response::Step(Step { keys: 1, next: key() }),

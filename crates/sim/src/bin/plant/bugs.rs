@@ -81,7 +81,7 @@ pub const BUGS: [Bug; 92] = [
     },
     Bug {
         name: "moved-value-goes-before-its-new-name-has-come",
-        edit: ("crates/node/src/upkeep/moves.rs", "if lacks? {", "if lacks? && false {"),
+        edit: ("crates/node/src/upkeep/retained.rs", "if held < stamp &&", "if false && held < stamp &&"),
     },
     Bug {
         name: "copy-retains-no-moved-value",

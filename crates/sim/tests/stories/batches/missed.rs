@@ -23,8 +23,13 @@ fn name(number: usize) -> String {
 
 /// The ranges then stay as they are.
 fn tell_on_ranges(nodes: usize, keeps_log: bool, story: impl Fn(&mut Cluster)) {
+    tell_with(nodes, keeps_log, |_| {}, story);
+}
+
+fn tell_with(nodes: usize, keeps_log: bool, adjust: impl Fn(&mut Shape), story: impl Fn(&mut Cluster)) {
     let mut shape = Shape::default();
     shape.suit_missed_moves(&mut Dice::new(0));
+    adjust(&mut shape);
     shape.settings.retained_log_bytes = if keeps_log { 64 << 20 } else { 0 };
     tell(Shape { nodes, founders: nodes, ..shape }, |cluster| {
         (0..NAMES).for_each(|number| _ = version(cluster.put(0, &name(number), 10_000)));
@@ -60,13 +65,20 @@ fn leave_behind(cluster: &mut Cluster, name: &str) -> (usize, [usize; 2]) {
     (behind, [leader, other])
 }
 
+/// Returns the keys that the recovery names. It must find a name for each value.
 fn lose(cluster: &mut Cluster, nodes: [usize; 2]) -> BTreeSet<Key> {
+    let (named, saved) = lose_and_save(cluster, nodes);
+    assert_eq!(saved, []);
+    named
+}
+
+fn lose_and_save(cluster: &mut Cluster, nodes: [usize; 2]) -> (BTreeSet<Key>, Vec<Fingerprint>) {
     cluster.sleep(secs(10));
     nodes.into_iter().for_each(|node| cluster.destroy(node));
     cluster.script = Default::default();
-    let named = cluster.recover_and_list();
+    let (named, saved) = cluster.recover_and_list();
     nodes.into_iter().for_each(|node| cluster.take_over(node));
-    named
+    (named, saved.iter().map(|(_, value)| value.fingerprint()).collect())
 }
 
 #[test]
@@ -77,7 +89,7 @@ fn a_value_that_was_moved_to_a_range_in_which_the_survivor_is_behind_gets_its_ne
         cluster.sleep(secs(1));
         cluster.kill(behind);
         cluster.start(behind);
-        assert_eq!(lose(cluster, others), [key("front-z")].into());
+        assert_eq!(lose(cluster, others), [key(&name(0)), key("front-z")].into());
         assert_eq!([value_of(cluster, &name(0)), value_of(cluster, "front-z")], [None, value]);
     });
 }
@@ -106,10 +118,9 @@ fn a_value_keeps_a_name_though_another_has_since_made_the_same_move() {
     repeat_a_move(false);
 }
 
-/// An open bug: see `journal/bugs/another-value-s-move-replaces-the-record.md`.
+/// No record names its version, so the new name may be a stranger's.
 #[test]
-#[should_panic(expected = "the value has no name")]
-fn a_value_whose_move_was_repeated_keeps_a_name_though_its_old_one_is_taken() {
+fn a_value_whose_move_was_repeated_is_saved_if_its_old_name_is_taken() {
     repeat_a_move(true);
 }
 
@@ -129,8 +140,10 @@ fn repeat_a_move(takes_old_name: bool) {
         cluster.hold_back(behind, &[key("front-z")]);
         cluster.sleep(secs(5));
         cluster.start(behind);
-        assert!(lose(cluster, [leader, other]).contains(&key("front-z")));
-        assert!([first, "front-z"].map(|name| value_of(cluster, name)).contains(&value), "the value has no name");
+        let (named, saved) = lose_and_save(cluster, [leader, other]);
+        assert!(named.contains(&key("front-z")));
+        let is_kept = if takes_old_name { saved.contains(&value.unwrap()) } else { value_of(cluster, first) == value };
+        assert!(is_kept, "the value is lost");
     });
 }
 
@@ -157,7 +170,17 @@ fn a_value_gets_its_old_name_back_under_a_history_rule_though_the_survivor_has_m
 
 /// The cluster's time spreads only with pings. So the survivor's last entry there has a later stamp than the move, which followed it.
 #[test]
-fn a_moved_value_gets_its_new_name_though_the_clock_of_that_range_s_leader_is_a_little_ahead() {
+fn a_moved_value_gets_its_new_name_though_the_clock_of_that_range_s_leader_is_ahead() {
+    [500, 5000].into_iter().for_each(|lead_ms| move_beside_a_fast_clock(lead_ms, "front-y"));
+}
+
+#[test]
+fn a_moved_value_gets_its_old_name_if_the_value_that_it_has_replaced_has_a_later_stamp() {
+    move_beside_a_fast_clock(5000, "front-z");
+}
+
+/// The survivor has a put of the `last` key, and nothing after it.
+fn move_beside_a_fast_clock(lead_ms: u64, last: &str) {
     tell_on_ranges(3, true, |cluster| {
         let [ahead, ..] = members(cluster, "front-z");
         let from = (0..NAMES).map(name).find(|it| members(cluster, it)[0] != ahead).expect("several nodes lead");
@@ -166,22 +189,23 @@ fn a_moved_value_gets_its_new_name_though_the_clock_of_that_range_s_leader_is_a_
         let (other, value) = (members(cluster, &from)[0], value_of(cluster, &from));
         cluster.script.alter = Some(Box::new(move |node, message| {
             if let Message::Ping { time: Some(time), .. } | Message::Pong { time: Some(time), .. } = message {
-                time.0 = if node == ahead { time.0 + 500 } else { time.0 - 500 };
+                time.0 = if node == ahead { time.0 + lead_ms } else { time.0 - lead_ms };
             }
         }));
         cluster.sleep(secs(2));
-        version(cluster.put(ahead, "front-y", 100));
+        let stamp_of = |cluster: &mut Cluster, name: &str| match cluster.get(other, name) {
+            Ok(Response::Found { item, .. }) => item.stamp(),
+            answer => panic!("{name} has {answer:?}"),
+        };
+        version(cluster.put(ahead, last, 100));
+        let before = stamp_of(cluster, last);
         cluster.sleep(ms(50));
         cluster.hold_back(3 - ahead - other, &[key("front-z")]);
         rename(cluster, &from, "front-z");
         version(cluster.put(other, &format!("{from}-later"), 100));
-        let [before, after] = ["front-y", &format!("{from}-later")].map(|name| match cluster.get(other, name) {
-            Ok(Response::Found { item, .. }) => item.stamp(),
-            answer => panic!("{name} has {answer:?}"),
-        });
-        assert!(before > after, "the clocks agree");
-        assert_eq!(lose(cluster, [ahead, other]), [key("front-z")].into());
-        assert_eq!(value_of(cluster, "front-z"), value);
+        assert!(before > stamp_of(cluster, &format!("{from}-later")), "the clocks agree");
+        assert_eq!(lose(cluster, [ahead, other]), [key(&from), key("front-z")].into());
+        assert_eq!(value_of(cluster, if last == "front-z" { &from } else { "front-z" }), value);
     });
 }
 
@@ -277,7 +301,7 @@ fn only_log_a_move(next_value: Option<&'static str>) {
 }
 
 #[test]
-fn a_recovery_names_a_value_whose_move_is_only_logged_by_a_survivor_that_lacks_the_new_name_s_range() {
+fn a_value_gets_its_new_name_though_its_move_is_only_logged_by_a_survivor_that_lacks_that_range() {
     tell_on_ranges(4, true, |cluster| {
         // The old name is the greater. Two members of its range, with both leaders, are in the other's too.
         let all = Vec::from_iter((0..NAMES).map(|number| (name(number), members(cluster, &name(number)))));
@@ -290,10 +314,12 @@ fn a_recovery_names_a_value_whose_move_is_only_logged_by_a_survivor_that_lacks_t
             })
             .expect("some ranges lie so");
         let (to, lost) = (to.as_str(), Vec::from_iter(sources.iter().copied().filter(|&node| node != survivor)));
+        let value = value_of(cluster, from);
         cluster.hold_back(behind, &[key(to)]);
         cluster.cut_off_after_a_move(survivor);
         applied(cluster.call(lost[0], move_request(from, to)));
         assert!(lose(cluster, [lost[0], lost[1]]).contains(&key(to)));
+        assert_eq!(value_of(cluster, to), value);
     });
 }
 
@@ -424,10 +450,184 @@ fn a_node_that_is_behind_frees_a_moved_value_once_that_is_deleted() {
 #[test]
 fn a_recovery_names_a_value_that_was_moved_from_a_range_that_the_survivor_does_not_have() {
     tell_on_ranges(6, true, |cluster| {
+        // No script reaches the orders that placement gives its own node, and it would replace the member that is behind.
+        let [leader, other, _] = members(cluster, "front-z");
+        if leader == crate::members_of(cluster, &Key::default())[0] {
+            crate::elect(cluster, "front-y", other);
+        }
         let (behind, others) = leave_behind(cluster, "front-z");
         let is_elsewhere = |name: &String| !members(cluster, name).contains(&behind);
         let from = (0..NAMES).map(name).find(is_elsewhere).expect("no node has all ranges");
         rename(cluster, &from, "front-z");
         assert!(lose(cluster, others).contains(&key("front-z")));
+    });
+}
+
+/// Two keys, and the members of the second one's range. Its first member is also in the first key's range if `overlap`, and
+/// no other is.
+fn in_two_ranges(cluster: &mut Cluster, overlap: bool, is_reversed: bool) -> Option<(String, String, [usize; 3])> {
+    let all = Vec::from_iter((0..NAMES).map(|number| (name(number), members(cluster, &name(number)))));
+    let mut pairs = all.iter().flat_map(|sound| all.iter().map(move |doomed| (sound, doomed)));
+    pairs.find_map(|((sound, keepers), (doomed, members))| {
+        let mut members = *members;
+        members.sort_by_key(|node| !keepers.contains(node));
+        let shared = members.iter().filter(|node| keepers.contains(node)).count();
+        (shared == usize::from(overlap) && is_reversed == (doomed < sound))
+            .then(|| (sound.clone(), doomed.clone(), members))
+    })
+}
+
+/// The old name's range needs no recovery. The survivor is down during the story.
+fn tell_on_two_ranges(overlap: bool, story: impl Fn(&mut Cluster, [&str; 2], &dyn Fn(&mut Cluster) -> BTreeSet<Key>)) {
+    let keep_briefly = |shape: &mut Shape| shape.settings.keep_changes = secs(10);
+    tell_with(if overlap { 6 } else { 9 }, false, keep_briefly, |cluster| {
+        let (sound, doomed, [survivor, lost @ ..]) =
+            in_two_ranges(cluster, overlap, false).expect("some ranges lie so");
+        cluster.kill(survivor);
+        cluster.sleep(secs(3));
+        story(cluster, [&sound, &format!("{doomed}-new")], &|cluster| {
+            lost.into_iter().for_each(|node| cluster.kill(node));
+            cluster.start(survivor);
+            cluster.sleep(secs(1));
+            cluster.vouch(&lost);
+            lose(cluster, lost)
+        });
+    });
+}
+
+#[test]
+fn a_value_that_was_saved_anew_and_moved_gets_its_old_name_back_in_a_range_that_needs_no_recovery() {
+    tell_on_two_ranges(true, |cluster, [from, to], lose| {
+        let (value, via) = (value_of(cluster, from), cluster.any_node());
+        version(cluster.put(via, from, 2000));
+        rename(cluster, from, to);
+        assert_eq!(lose(cluster), [key(from), key(to)].into());
+        assert_eq!([value_of(cluster, from), value_of(cluster, to)], [value, None]);
+    });
+}
+
+#[test]
+fn the_record_of_a_move_neither_expires_nor_is_purged_while_a_member_of_the_old_name_s_range_lacks_it() {
+    tell_on_two_ranges(true, |cluster, [from, to], lose| {
+        let value = value_of(cluster, from);
+        rename(cluster, from, to);
+        cluster.sleep(secs(30));
+        let (via, span) = (members(cluster, from)[0], oncekv_types::Span::prefix(key(from)));
+        let purge = Request::PurgeStep { span, is_covered: true, names_up_to: None };
+        assert_eq!(cluster.call(via, purge), Err(oncekv_types::Error::Unavailable));
+        lose(cluster);
+        assert_eq!(value_of(cluster, to), value);
+    });
+}
+
+#[test]
+fn the_record_of_a_move_stays_while_a_member_of_the_new_name_s_range_lacks_the_move() {
+    tell_on_two_ranges(false, |cluster, [from, to], lose| {
+        rename(cluster, from, to);
+        cluster.sleep(secs(30));
+        assert!(lose(cluster).contains(&key(to)));
+    });
+}
+
+#[test]
+fn a_value_whose_names_are_both_taken_outlasts_a_restart_and_a_purge_until_it_is_saved() {
+    tell_on_ranges(3, true, |cluster| {
+        version(cluster.put(0, "front-z", 100));
+        cluster.sleep(secs(1));
+        let ((behind, others), value) = (leave_behind(cluster, "front-z"), value_of(cluster, &name(0)));
+        rename(cluster, &name(0), "front-z");
+        version(cluster.put(behind, &name(0), 100));
+        cluster.sleep(secs(5));
+        others.into_iter().for_each(|node| cluster.destroy(node));
+        cluster.script = Default::default();
+        cluster.sleep(secs(5));
+        let rescues = cluster.eventually("no preview", Cluster::preview_recovery);
+        rescues.iter().for_each(|rescue| _ = cluster.call(behind, rescue.request()).unwrap());
+        cluster.accept_losses_of(&rescues);
+        others.into_iter().for_each(|node| cluster.take_over(node));
+        cluster.wait_until_healthy();
+        crate::forced::restart(cluster, behind);
+        cluster.wait_until_healthy();
+        assert_ne!(cluster.purge(None).problems, []);
+        let (_, saved) = cluster.recover_and_list();
+        assert_eq!(Vec::from_iter(saved.iter().map(|(_, it)| Some(it.fingerprint()))), [value]);
+        assert_eq!(cluster.purge(None).problems, []);
+    });
+}
+
+#[test]
+fn a_purge_erases_an_old_name_from_a_receipt_that_has_outlasted_the_changes() {
+    let adjust = |shape: &mut Shape| (shape.settings.keep_changes, shape.settings.receipt_life) = (secs(5), secs(300));
+    tell_with(3, true, adjust, |cluster| {
+        let (from, to) = ("front-00-diagnosis", "front-z/letter");
+        let put = oncekv_types::Write {
+            idempotency_key: Some("first".into()),
+            ..Cluster::write_of(from, Some("text".into()))
+        };
+        // Until then, a move may have left no record.
+        cluster.sleep(secs(60));
+        version(cluster.call(0, Request::Write(put)));
+        rename(cluster, from, to);
+        cluster.sleep(secs(45));
+        cluster.delete(0, to).unwrap();
+        assert_eq!(cluster.purge(Some(key("front-z/"))).problems, []);
+        assert_eq!(cluster.holders(b"diagnosis"), [0; 0]);
+    });
+}
+
+/// Either range may be the batch's home.
+#[test]
+fn a_recovery_names_a_batch_that_had_ended_before_it_was_torn() {
+    for is_reversed in [false, true] {
+        tell_with(
+            6,
+            true,
+            |_| {},
+            |cluster| {
+                let (sound, doomed, [survivor, lost @ ..]) =
+                    in_two_ranges(cluster, true, is_reversed).expect("some lie so");
+                let put_both = |cluster: &mut Cluster, suffix| {
+                    let puts = [&sound, &doomed].map(|name| super::put(cluster, &format!("{name}-{suffix}"), 100));
+                    applied(cluster.call(lost[0], batch(puts.into())));
+                    cluster.sleep(secs(5));
+                };
+                put_both(cluster, "whole");
+                cluster.kill(survivor);
+                cluster.sleep(secs(3));
+                put_both(cluster, "torn");
+                lost.into_iter().for_each(|node| cluster.kill(node));
+                cluster.start(survivor);
+                cluster.sleep(secs(1));
+                cluster.vouch(&lost);
+                assert_eq!(lose(cluster, lost), [&sound, &doomed].map(|name| key(&format!("{name}-torn"))).into());
+            },
+        );
+    }
+}
+
+#[test]
+fn a_recovery_names_no_batch_that_only_a_lost_node_has_missed() {
+    tell_on_ranges(3, true, |cluster| {
+        cluster.kill(2);
+        cluster.sleep(secs(3));
+        let puts = ["front-0", "front-z"].map(|name| super::put(cluster, name, 100));
+        applied(cluster.call(0, batch(puts.into())));
+        assert_eq!(lose(cluster, [1, 2]), [].into());
+    });
+}
+
+/// For one of them, the survivor applies the new name's range first, with the delete, and only then the move from the old name.
+#[test]
+fn a_moved_value_stays_deleted_though_the_survivor_replays_its_move() {
+    tell_on_ranges(3, true, |cluster| {
+        for (from, to) in [(name(0), "front-z"), (name(NAMES - 1), "front-0")] {
+            rename(cluster, &from, to);
+            cluster.delete(0, to).unwrap();
+        }
+        cluster.sleep(secs(1));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.start(0);
+        lose(cluster, [1, 2]);
+        assert_eq!([&name(0), "front-z", &name(NAMES - 1), "front-0"].map(|name| value_of(cluster, name)), [None; 4]);
     });
 }

@@ -1,0 +1,113 @@
+//! Serves `recover` with the [retained] values that a forced recovery has left with no name.
+//!
+//! Each gets one by an ordinary put, on the condition that the name is free. So the name may be in any range.
+
+use crate::{
+    cx::Cx,
+    reads::{self, Sources},
+    replicas::{intents::Intent, retained},
+    routing::Router,
+    task::{Served, survive},
+    upkeep::retained::{Verdict, head, judge},
+    writes::Forwarder,
+};
+use futures_util::future::join_all;
+use oncekv_service::{Response, StrayStep, Strays};
+use oncekv_storage::{Result, View};
+use oncekv_types::{Change, Condition, EXPIRES, Error, Item, Key, Outcome, PIECES, Span, Value, Write};
+use std::{sync::Arc, time::Duration};
+
+/// They are judged at once, so a page takes no longer than one wait for a range.
+const JUDGED_IN_A_PAGE: usize = 64;
+const MOVES_END_WITHIN: Duration = Duration::from_secs(2);
+
+pub async fn serve(sources: Sources<'_>, forwarder: &Arc<Forwarder>, step: StrayStep) -> Served<Response> {
+    let Sources { cx, router, .. } = sources;
+    let id = match step {
+        StrayStep::List { from, only_large } => return list(cx, router, from, only_large).await.map(Response::Strays),
+        StrayStep::Read(id) => {
+            let found = read(&sources, &id).await?;
+            return Ok(found.map_or(Response::Absent, |(item, value)| Response::Found { item, value: Some(value) }));
+        }
+        StrayStep::Give { id, name } => {
+            let Some((Item { attributes, fingerprint, .. }, value)) = read(&sources, &id).await? else {
+                return Ok(Response::Absent);
+            };
+            let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+            let outcome = forwarder.write(Write::new(name.clone(), put, Condition::absent())).await?;
+            // An earlier try may have put it there.
+            if !matches!(outcome, Outcome::Stored { .. })
+                && head(cx, router, &name).await?.is_none_or(|other| other.fingerprint != fingerprint)
+            {
+                return Ok(Response::Written(outcome));
+            }
+            tracing::warn!(?name, "a moved value that a forced recovery had left with no name now has this one");
+            id
+        }
+        StrayStep::Drop(id) => id,
+    };
+    if Span::retained().contains(&id) {
+        cx.with(|replicas, env| retained::release(replicas, env, &id))?;
+    }
+    Ok(Response::Done)
+}
+
+async fn list(cx: &Cx, router: &Router, from: Key, only_large: bool) -> Served<Strays> {
+    let mut strays = Strays { found: Vec::new(), undecided: 0, next: None };
+    if from == Key::default() && !only_large {
+        strays.undecided = await_open_moves(cx).await?;
+        let checkpoint = cx.env(|env| env.store.request_checkpoint());
+        while cx.env(|env| env.store.checkpointed()) < checkpoint {
+            cx.tick().await;
+        }
+    }
+    let (view, most_rows) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
+    let page = move |view: &View| {
+        let mut wanted = Vec::new();
+        for (number, row) in retained::list(view, &from).enumerate() {
+            let (id, kept) = row?;
+            if number >= most_rows || wanted.len() >= JUDGED_IN_A_PAGE {
+                return Ok((wanted, Some(id)));
+            }
+            wanted.extend(kept.filter(|(item, _)| !only_large || item.attributes.contains_key(PIECES)));
+        }
+        Result::Ok((wanted, None))
+    };
+    let wanted;
+    (wanted, strays.next) = cx.read_index(&view, page).await?;
+    drop(view);
+    for verdict in join_all(wanted.into_iter().map(|(item, moved)| judge(cx, router, item, moved))).await {
+        match survive(verdict)? {
+            Some(Verdict::Stray(stray)) => strays.found.push(stray),
+            Some(Verdict::Needed | Verdict::Needless) => {}
+            None => strays.undecided += 1,
+        }
+    }
+    Ok(strays)
+}
+
+/// A move from before a recovery may yet take a value from its old name here. Returns how many are still open.
+async fn await_open_moves(cx: &Cx) -> Served<u64> {
+    let deadline = cx.now() + MOVES_END_WITHIN;
+    loop {
+        let moves = reads::locks::within_all(cx, &[Span::all()], |intent| intent.moves_to.is_some()).await?;
+        let is_old = |(_, Intent { moves_to, .. }): &&(Key, Intent)| {
+            moves_to.iter().any(|to| cx.env(|env| retained::is_recovered_since(env, &Span::all(), to.began)))
+        };
+        let open = moves.iter().filter(is_old).count() as u64;
+        if open == 0 || cx.now() >= deadline {
+            return Ok(open);
+        }
+        cx.tick().await;
+    }
+}
+
+/// With the attributes that its move would have left it.
+async fn read(Sources { cx, repair, .. }: &Sources<'_>, id: &Key) -> Served<Option<(Item, Value)>> {
+    let record = cx.env(|env| env.store.view().item(id))?.filter(|_| Span::retained().contains(id));
+    let Some(record) = record else { return Ok(None) };
+    let value = reads::values(cx, repair, &[&record.item], record.locate_all(id).collect()).await?.remove(0);
+    let mut item = record.item;
+    [retained::MOVE, EXPIRES].into_iter().for_each(|name| _ = item.attributes.remove(name));
+    Ok(Some((item, value.ok_or(Error::Unreadable)?)))
+}
