@@ -3,6 +3,7 @@
 mod busy_drives;
 mod catch_up;
 mod contest;
+mod copy;
 mod fill;
 mod force;
 pub mod judges;
@@ -23,6 +24,7 @@ pub mod stops;
 pub mod strays;
 pub mod successors;
 mod traces;
+mod windows;
 
 pub use catch_up::CatchUp;
 pub use contest::decide_contest;

@@ -23,10 +23,9 @@ pub fn is_member(replicas: &Replicas, env: &Env, key: &Key) -> bool {
     replicas.owner(key).is_some() || env.routes.find(key).is_none_or(|route| route.range.member(env.id).is_some())
 }
 
-/// The key's item, if its value is here too. Without room for that value, the row must do.
+/// The key's item, if its value is here too. A row alone won't do, though there may be no room for more.
 pub fn held_item(env: &Env, key: &Key) -> Result<Option<Item>> {
-    let is_enough = |own: &Record| !own.needs_repair() || !env.store.has_blocks_for_repairs();
-    Ok(env.store.view().item(key)?.filter(is_enough).map(|own| own.item))
+    Ok(env.store.view().item(key)?.filter(|own| !own.needs_repair()).map(|own| own.item))
 }
 
 /// Whether any of these keys has been through a forced recovery since then.
