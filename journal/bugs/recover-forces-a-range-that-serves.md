@@ -16,6 +16,6 @@ second was forced while its other two replicas took puts. Those nodes found two 
 A stop for good was the first idea. But a step can fail after some replicas have stopped, and those would then have been lost to a sound range. So a stopped replica asks the
 forcing node each second whether it has given up. A lease would have ended the stop while that node was down with the new range on its disk.
 
-**Cost.** Up to 12 s more where a range with a majority stays stuck, and a checkpoint on each other member. Stopping the others needs format 8.
+**Cost.** Up to 8 s more where a range with a majority stays stuck (replicas that began empty don't count, or each try waited in vain), and a checkpoint on each other member. Stopping the others needs format 8.
 
 **Tests.** `a_range_that_only_waits_for_a_lost_node_is_not_forced` and `a_range_acknowledges_no_put_while_it_is_being_forced_and_goes_on_if_that_fails`.

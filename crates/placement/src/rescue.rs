@@ -7,7 +7,7 @@ use crate::{
     survivors::{self, Survivor},
 };
 use oncekv_service::{Answer, Request, Response};
-use oncekv_types::{Descriptor, DriveState, Error, Format, NodeId, NodeInfo, Route, Span, Tally};
+use oncekv_types::{Descriptor, DriveState, Error, Format, NodeId, NodeInfo, Position, Route, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// A node that has been away for this long may have been given up, and takes no silence to mean that it wasn't.
@@ -16,7 +16,7 @@ pub const LONG_ABSENCE: Duration = Duration::from_secs(60);
 pub const WAIT: Duration = LONG_ABSENCE.saturating_add(Duration::from_secs(5));
 
 /// Each probe of a range that still waits takes some seconds.
-const PROBES_AFTER_A_VOUCH: usize = 3;
+const PROBES_AFTER_A_VOUCH: usize = 2;
 
 pub use oncekv_types::{LEAP, era};
 
@@ -138,7 +138,9 @@ pub async fn plan<E: From<String>>(
         let lacks_values = holder.is_some_and(Survivor::stands_in) && !found.iter().any(has_values);
         let kept = best.filter(|_| !lacks_values).map(|it| it.state.tally);
         let must_apply_log = best.is_some_and(|it| it.state.must_apply_log == Some(true));
-        let has_replica = |node| found.iter().any(|it| it.node == node && it.state.range.id == range.id);
+        // No vouch helps a node that has started empty in another's place.
+        let has_log = |it: &Survivor| it.state.range.id == range.id && it.state.last != Position::default();
+        let has_replica = |node| found.iter().any(|it| it.node == node && has_log(it));
         let has_majority = !unreachable.is_empty() && !range.members.is_empty() && range.has_quorum(has_replica);
         let survivors = survivors.clone();
         Rescue { node, kept, merged, unapplied, lacks_values, has_majority, range, survivors, must_apply_log }
