@@ -6,4 +6,6 @@
 
 **Cause.** `Among::restore_batch` (`backup/src/restore/among.rs`) counts a key as restored if its row has the backup's version. Only the restore of a copy asks whether a large value has its pieces.
 
-**Open.** `cases/restore-leaves-a-broken-large-value.py` shows it.
+**Fix.** As for [unreadable values](restore-leaves-unreadable-values.md): a node reads every piece of an equal large value.
+
+**Test.** `a_restore_replaces_the_unreadable_values_that_have_its_versions_or_fails` has a large value, and was seen to fail.

@@ -6,4 +6,6 @@
 
 **Cause.** `Put::whole` (`backup/src/restore/put.rs`) downloads a value whose size and attributes match, to spare a put if it is equal. A failed download fails the archive, even with `--overwrite`.
 
-**Open.** `cases/unreadable-value-stops-its-own-restore.py` shows it.
+**Fix.** It first asks whether the value can be read. One that can't differs.
+
+**Test.** `a_restore_replaces_a_later_unreadable_value_of_the_same_size`, seen to fail.

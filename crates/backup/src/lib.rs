@@ -20,6 +20,7 @@ mod pack;
 mod parts;
 mod pipe;
 mod plan;
+mod probe;
 mod publish;
 mod queues;
 mod repository;

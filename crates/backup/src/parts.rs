@@ -19,12 +19,12 @@
 //! deleted, and another begun in its place.
 
 use crate::{
-    archive::Header,
+    archive::{Header, buckets::with_buckets},
     manifest::{MANIFEST, Manifest, PLAN, Part, listing_checksum},
     plan::Plan,
     queues::Queues,
     repository::Repository,
-    save::{Job, Role, Written, with_buckets},
+    save::{Job, Role, Written},
     source::Backup,
     space::retrying_scan,
     span::Span,

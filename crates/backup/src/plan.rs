@@ -3,7 +3,7 @@
 //! A point is tied to its span. So a backup of changes keeps each part of the earlier one, unless its changes are too many.
 
 use crate::{
-    archive::Header,
+    archive::{Header, buckets::all_settings},
     earlier::unless_gone,
     save::Job,
     span::Span,
@@ -60,9 +60,11 @@ impl Plan {
         Ok(Self { parts, header, cluster: hints.cluster, buckets, rules, point })
     }
 
-    /// Once every part is saved: whether they stand for one point, at which these were the rules.
+    /// Once every part is saved: whether they stand for one point, at which these were the rules and the buckets' settings.
     pub fn is_one_point(&self, client: &Client, now: Option<&Registries>) -> Result<bool> {
-        if self.parts.len() == 1 && now.is_none_or(|now| now.rules == self.rules) {
+        // A policy that is the same at both ends may have been gone in between.
+        let is_as_planned = |now: &Registries| now.rules == self.rules && all_settings(&now.buckets).is_empty();
+        if self.parts.len() == 1 && all_settings(&self.buckets).is_empty() && now.is_none_or(is_as_planned) {
             return Ok(true);
         }
         let Some(point) = &self.point else { return Ok(false) };

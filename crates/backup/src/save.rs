@@ -5,7 +5,10 @@
 //! same point. Neither way trusts a clock. Kept versions are always compared, since their erasure is no change that a scan gives.
 
 use crate::{
-    archive::{self, Ending, Header, Listed, Saved, Summary, Value},
+    archive::{
+        self, Ending, Header, Listed, Saved, Summary, Value,
+        buckets::{all_settings, with_buckets},
+    },
     earlier::{Earlier, Repeats, unless_gone},
     listing::{self, Line, Listings, is_among_versions},
     source::Backup,
@@ -20,7 +23,7 @@ use oncekv_api::Registries;
 use oncekv_client::{Change, Changes, Client, Entry, Error, MAX_VALUE_BYTES, Method, Record, Scan, Scanner};
 use oncekv_command::{stream::ScannedValue, transfer::Meter};
 use oncekv_types::Cursor;
-use std::{collections::BTreeMap, io::Write, time::SystemTime};
+use std::{io::Write, time::SystemTime};
 use tokio_util::task::AbortOnDropHandle;
 
 const PAGE_KEYS: u64 = 10_000;
@@ -178,11 +181,6 @@ async fn collect(scanner: &mut Scanner) -> Result<Entries, Error> {
     Ok(entries)
 }
 
-/// A deleted bucket may still have objects at the backup's point.
-pub fn with_buckets(registries: Registries, earlier: BTreeMap<String, serde_json::Value>) -> Registries {
-    Registries { buckets: earlier.into_iter().chain(registries.buckets).collect(), ..registries }
-}
-
 /// Counts a scan's entries itself. A page may have fewer than its limit, as where a bound with a zero byte parts a key from its versions.
 struct Pages {
     client: Client,
@@ -238,8 +236,8 @@ async fn read_batch(mut changes: Changes) -> Result<(Changes, Vec<Change>), Erro
 }
 
 impl Saver<'_> {
-    /// Also notes the registries. The rules must be those of the scan's point: under earlier or later ones, a restore would expire keys
-    /// that the source keeps. And at a copy, that point must lie between two installs.
+    /// Also notes the registries. The rules and policies must be those of the scan's point: under earlier or later ones, a restore
+    /// would expire keys that the source keeps, or make private ones public. And at a copy, that point must lie between two installs.
     fn open<T, S: IntoFuture<Output = Result<T, Error>>>(&mut self, scan: impl Fn() -> S) -> Result<T> {
         let read = || if self.role == Role::Part { Ok(None) } else { self.job.registries() };
         let seals = || if self.has_all_keys { self.job.installed_seals() } else { Ok(Some(Vec::new())) };
@@ -254,7 +252,9 @@ impl Saver<'_> {
             let (scanner, opened, after) = (wait(scan())?, now(), read()?);
             let is_whole = installed == seals()?;
             has_met_install |= !is_whole;
-            if is_whole && before.as_ref().map(|it| &it.rules) == after.as_ref().map(|it| &it.rules) {
+            let [first, last] =
+                [&before, &after].map(|it| it.as_ref().map(|it| (&it.rules, all_settings(&it.buckets))));
+            if is_whole && first == last {
                 self.registries = after.map(|after| with_buckets(after, before.unwrap_or_default().buckets));
                 self.opened = Some(opened);
                 return Ok(scanner);
@@ -265,7 +265,9 @@ impl Saver<'_> {
             !has_met_install,
             "a mirror or a restore has not finished installing its changes; let it go on, or promote its copy"
         );
-        anyhow::bail!("the rules for versions and expiry change all the time; try again once they don't")
+        anyhow::bail!(
+            "the rules for versions and expiry, or the buckets' policies, change all the time; try again once they don't"
+        )
     }
 
     /// Once the scan is open.

@@ -223,15 +223,6 @@ impl Backup {
         !self.endings.is_empty()
     }
 
-    /// Its point is before this.
-    pub fn latest_unix_ms(&self) -> u64 {
-        let times = self.endings.iter().filter_map(|it| humantime::parse_rfc3339(&it.summary.to).ok());
-        times
-            .max()
-            .and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok())
-            .map_or(0, |it| it.as_millis() as u64 + 1)
-    }
-
     /// That of the archive's scan, if it has one.
     pub fn point(&self, archive: usize) -> Option<&str> {
         self.endings[archive].point.as_deref()

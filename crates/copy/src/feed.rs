@@ -170,7 +170,7 @@ impl<T: Transport> Feed<T> {
         site.using_cut(&cut.cursor, list).await
     }
 
-    /// Whether that row's value can be read. `recover` may have taken pieces from a large one, and left its row.
+    /// Whether that row's value has all its pieces. `recover` may have taken some from a large one, and left its row.
     pub async fn is_whole(&self, row: &ListedRow) -> Result<bool> {
         Ok(!row.is_large || self.writer.site.has_pieces(&row.key, row.order).await?)
     }

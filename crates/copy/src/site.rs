@@ -202,9 +202,18 @@ impl<T: Transport> Site<T> {
 
     /// For the large value that this place has once all that is staged has been installed.
     pub(crate) async fn has_pieces(&self, key: &Key, order: Option<Order>) -> Result<bool> {
+        self.is_whole(key, |checked| Read::Pieces { key: key.clone(), order, checked }).await
+    }
+
+    /// The same, for a value of any size, whose bytes a node reads. It needs format 8.
+    pub async fn can_read(&self, key: &Key, order: Option<Order>) -> Result<bool> {
+        self.is_whole(key, |checked| Read::Readable { key: key.clone(), order, checked }).await
+    }
+
+    async fn is_whole(&self, key: &Key, step: impl Fn(Option<(Version, u64)>) -> Read) -> Result<bool> {
         let mut checked = None;
         loop {
-            match self.take(&mut self.read(key, &Read::Pieces { key: key.clone(), order, checked }).await?)? {
+            match self.take(&mut self.read(key, &step(checked)).await?)? {
                 Pieces::WholeUpTo(version, offset) => checked = Some((version, offset)),
                 found => return Ok(found == Pieces::Whole),
             }
@@ -213,6 +222,11 @@ impl<T: Transport> Site<T> {
 
     pub(crate) async fn recoveries_of_pieces(&self) -> Result<Recoveries> {
         self.take(&mut self.read(&self.span().start, &Read::Recoveries).await?)
+    }
+
+    /// By the site's clock, which its rules go by.
+    pub async fn now_unix_ms(&self) -> Result<u64> {
+        Ok(self.notes().await?.now_unix_ms)
     }
 
     pub(crate) async fn notes(&self) -> Result<Notes> {

@@ -84,14 +84,46 @@ impl Large {
         order: Option<Order>,
         checked: Option<(Version, u64)>,
     ) -> Result<Finding, Error> {
-        let (padded, until) = (order.is_none().then(|| key.padded_staged_row()), Instant::now() + STEP);
-        for position in padded.into_iter().chain([key.staged_row(order), key.row(order)]) {
+        let until = Instant::now() + STEP;
+        for position in positions(key, order) {
             if let Some((item, manifest)) = self.store.manifest(&position).await? {
                 return self.store.find_pieces(&item, manifest, checked, until).await;
             }
         }
         Ok(Finding::Broken)
     }
+
+    /// The same, for a value of any size. It reads the bytes, since a row or a piece may be there and have no intact copy.
+    pub async fn try_row(
+        &self,
+        key: &Key,
+        order: Option<Order>,
+        checked: Option<(Version, u64)>,
+    ) -> Result<Finding, Error> {
+        let until = Instant::now() + STEP;
+        let read = async {
+            for position in positions(key, order) {
+                let Some(found) = self.find(&position, None, |_| true).await? else { continue };
+                let (version, size_bytes) = (found.item.version, layout::size_bytes(&found.item));
+                let mut offset = checked.filter(|it| it.0 == version).map_or(0, |it| it.1.min(size_bytes));
+                let mut chunks = self.read(key, found, offset..size_bytes).await?.into_stream();
+                while let Some(chunk) = chunks.try_next().await? {
+                    offset += chunk.len() as u64;
+                    if offset < size_bytes && Instant::now() >= until {
+                        return Ok(Finding::WholeUpTo(version, offset));
+                    }
+                }
+                return Ok(Finding::Whole);
+            }
+            Ok(Finding::Broken)
+        };
+        read.await.or_else(|error| if error == Error::Unreadable { Ok(Finding::Broken) } else { Err(error) })
+    }
+}
+
+/// Where the key's row of that place may be. The first that has one counts.
+fn positions(key: &Key, order: Option<Order>) -> impl Iterator<Item = Key> {
+    order.is_none().then(|| key.padded_staged_row()).into_iter().chain([key.staged_row(order), key.row(order)])
 }
 
 impl Store {

@@ -64,6 +64,16 @@ pub enum Read {
     /// [`Recoveries`](super::Recoveries).
     #[n(7)]
     Recoveries,
+    /// The same as [`Read::Pieces`], for a value of any size, and the node reads its bytes. Format 8.
+    #[n(8)]
+    Readable {
+        #[n(0)]
+        key: Key,
+        #[n(1)]
+        order: Option<Order>,
+        #[n(2)]
+        checked: Option<(Version, u64)>,
+    },
 }
 
 /// Whether a large value has all its pieces.

@@ -15,6 +15,7 @@
 //! backup of changes whose listings need not be [whole](Listed::All), which release 0.4.0 would take them for. Format 4 is for a backup in
 //! parts. Release 0.5.0 would overlook its [closing archive](crate::manifest::Manifest::closing), and 0.4.0 would save parts without versions.
 
+pub mod buckets;
 mod paths;
 mod read;
 mod write;

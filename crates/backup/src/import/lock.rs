@@ -28,7 +28,6 @@ pub fn is_mark(text: &str) -> bool {
 }
 
 pub fn lock(site: &Site<Http>, mark: &str) -> Result<Feed<Http>> {
-    ensure!(persist(|| site.is_owned())?, "it needs an owner's access key for the bucket, as it sets dates");
     let is_ours = |standing: &Standing| match standing {
         Standing::Standby { mark: Some(own) } | Standing::Unchanged { mark: own } => own == mark,
         other => *other == Standing::Empty,

@@ -28,7 +28,7 @@ use oncekv_command::{
 use oncekv_types::Format;
 use rounds::Rounds;
 use source::Source;
-use std::{fmt, num::NonZeroU16, path::PathBuf, sync::Arc, time::SystemTime};
+use std::{fmt, num::NonZeroU16, path::PathBuf, sync::Arc};
 use transfer::Transfer;
 
 #[derive(clap::Args)]
@@ -153,16 +153,20 @@ impl Options {
         ensure!(oncekv_s3::elsewhere::is_bucket_name(name), "no bucket here may be named {name:?}; see --into");
         let (prefix, mark) = (format!("{name}/"), lock::mark(&source.url));
         let site = site(cluster, &prefix, "the cluster")?;
-        let began_unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         // So that a wrong endpoint or key shows before the bucket is locked.
         let begin = || {
             let format = wait(cluster.client.status())?.formats().active;
             ensure!(format >= Format::EIGHTH, "it needs a healthy cluster that has run `finish-upgrade`");
+            ensure!(
+                restore::persist(|| site.is_owned())?,
+                "it needs an owner's access key for the bucket, as it sets dates"
+            );
+            let began_unix_ms = restore::persist(|| site.now_unix_ms())?;
             let versioning = wait(persist(|| listing::versioning(&source))).context("GetBucketVersioning failed")?;
             let first = wait(Listing::new(source.clone(), versioning.is_some()).next())?;
-            Ok((versioning, first, lock::lock(&site, &mark)?))
+            Ok((began_unix_ms, versioning, first, lock::lock(&site, &mark)?))
         };
-        let (versioning, first, mut feed) = begin().context("nothing was imported")?;
+        let (began_unix_ms, versioning, first, mut feed) = begin().context("nothing was imported")?;
         let import = || {
             let mut settings = restore::persist(|| site.settings())?;
             lock::add_bucket(&mut settings, name, versioning, began_unix_ms);

@@ -15,6 +15,7 @@ use crate::{
     archive::{Saved, Value},
     chain::Place,
     listing::{self, Line, Lookup, is_among_versions},
+    probe::row_of,
     site::Http,
     threads::{retrying_as, wait},
 };
@@ -22,10 +23,16 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use oncekv_api::NULL_ID;
 use oncekv_client::{Entry, Record};
-use oncekv_command::transfer::{Totals, Uploads};
+use oncekv_command::{
+    output::warn,
+    transfer::{Totals, Uploads},
+};
 use oncekv_copy::Feed;
 use oncekv_types::Span;
-use std::{collections::HashMap, sync::Mutex};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Mutex,
+};
 
 struct Among<'a> {
     job: &'a Job<'a>,
@@ -40,6 +47,7 @@ struct Among<'a> {
 
 pub fn restore(job: &Job, note: Option<&mut Note>) -> Result<Report> {
     check_changes(job, note.as_deref()).context("nothing was restored")?;
+    settings::compare_buckets(job, None).context("nothing was restored")?;
     note.map_or(Ok(()), |note| note.begin(&job.chain)).context("nothing was restored")?;
     let registries = settings::add(job, true).context("no value was restored")?;
     let mut staging = None;
@@ -48,7 +56,7 @@ pub fn restore(job: &Job, note: Option<&mut Note>) -> Result<Report> {
             (persist(|| Feed::unlocked(site))?, settings::in_force(site.prefix(), &persist(|| site.settings())?));
         // An earlier attempt may have left some.
         drop_staged(job, &mut feed)?;
-        staging = Some((feed, Maker { rules, has_serials: false }));
+        staging = Some((feed, Maker::new(site, rules, false)?));
     }
     let existing = match (job.options.overwrite, job.options.keep_existing) {
         (true, _) => Existing::Overwrite,
@@ -118,7 +126,7 @@ impl Among<'_> {
         let mut marked = Marked::new(job, place);
         rows::each_batch(job, place, |batch| {
             let open = rows::first_open(&batch);
-            self.restore_batch(place, batch, &mut puts, &mut marked)?;
+            self.restore_batch(batch, &mut puts, &mut marked)?;
             if let Some((feed, rest)) = rest.as_mut().filter(|(_, rest)| rest.start < open) {
                 let done = Span { start: std::mem::replace(&mut rest.start, open.clone()), end: open };
                 persist(|| feed.install_absent(&done))?;
@@ -129,16 +137,18 @@ impl Among<'_> {
         wait(puts.finish())
     }
 
-    fn restore_batch(&self, place: Place, batch: Batch, puts: &mut Uploads, marked: &mut Marked) -> Result<()> {
+    fn restore_batch(&self, batch: Batch, puts: &mut Uploads, marked: &mut Marked) -> Result<()> {
         let (job, mut staged) = (self.job, Vec::new());
         let present = match self.staging {
             Some(_) => self.look_up(Vec::from_iter(batch.iter().map(|(saved, _)| &*saved.key)))?,
             None => HashMap::new(),
         };
         self.note_kept(&batch)?;
+        let unreadable = self.unreadable_among(&batch, &present)?;
         for (saved, value) in batch {
             let (records, size) = (present.get(&saved.key), value.size());
             let is_value = |record: &Record| record.order.is_none() && record.version == saved.version;
+            let is_unreadable = unreadable.contains(&(saved.key.clone(), saved.version.clone()));
             let may_have_value = self.staging.is_none() || records.into_iter().flatten().any(|it| it.order.is_none());
             if marked.is_delete(job, &saved)? && may_have_value {
                 self.marked.lock().expect("nothing panics under this lock").add(&Line::new(saved.key.clone(), None))?;
@@ -146,24 +156,50 @@ impl Among<'_> {
             match (&self.staging, value) {
                 (Some((_, maker)), value) if records.is_none() => {
                     rows::count(&mut puts.meter, &saved, size);
-                    staged.push((maker.make(job, place, saved, size)?, value));
+                    staged.push((maker.make(job, saved, size)?, value));
                 }
                 (None, _) if saved.lineage.order.is_some() => job.omissions.add(Omission::VersionsWithoutRight, 1),
+                _ if saved.lineage.order.is_some() && is_unreadable => {
+                    job.omissions.add(Omission::UnreadableVersions, 1)
+                }
                 _ if saved.lineage.order.is_some() => puts.meter.count_version(size),
-                _ if self.existing != Existing::Keep && records.into_iter().flatten().any(is_value) => {
+                _ if self.existing != Existing::Keep
+                    && !is_unreadable
+                    && records.into_iter().flatten().any(is_value) =>
+                {
                     puts.meter.count(size)
                 }
                 (_, Value::Whole(bytes)) => {
-                    wait(puts.start(saved.key.clone(), size, Put::new(job.client, saved, self.existing).whole(bytes)))?
+                    wait(puts.start(saved.key.clone(), size, Put::new(job, saved, self.existing).whole(bytes)))?
                 }
                 (_, Value::Streamed { source, .. }) => {
-                    let (key, put) = (saved.key.clone(), Put::new(job.client, saved, self.existing));
+                    let (key, put) = (saved.key.clone(), Put::new(job, saved, self.existing));
                     let is_stored = put.streamed(size, source).with_context(|| format!("stopped at {key:?}"))?;
                     wait(puts.start(key, size, std::future::ready(Ok(is_stored))))?
                 }
             }
         }
         self.staging.as_ref().map_or(Ok(()), |(feed, _)| rows::stage(feed, staged))
+    }
+
+    /// Names the batch's versions that are here and can't be read, and gives them with their keys.
+    fn unreadable_among(
+        &self,
+        batch: &Batch,
+        present: &HashMap<String, Vec<Record>>,
+    ) -> Result<HashSet<(String, String)>> {
+        let equal = batch
+            .iter()
+            .filter_map(|(saved, _)| present.get(&saved.key)?.iter().find(|it| it.version == saved.version));
+        let equal = Vec::from_iter(equal);
+        let rows: Vec<_> = equal.iter().copied().map(row_of).try_collect()?;
+        let mut found = HashSet::new();
+        for at in self.job.probe.unreadable(&rows)? {
+            let Record { key, version, .. } = equal[at];
+            warn(format_args!("This cluster can't read the version {version} of {key:?}"));
+            found.insert((key.clone(), version.clone()));
+        }
+        Ok(found)
     }
 
     /// The rows that readers see, of those of the keys that have any.

@@ -37,6 +37,8 @@ pub struct Mark {
     restored: Restored,
     /// A digest of the cluster's rules, if they were the backup's.
     pub rules: Option<u64>,
+    /// The same for its buckets.
+    pub buckets: Option<u64>,
     /// Those have their serials, and so has every row.
     pub has_serials: bool,
 }
@@ -146,13 +148,20 @@ fn fill(
     let (mut present, saved) = (persist(|| site.settings())?, job.registries().filter(|_| follows_rules));
     let are_all_seen = job.chain.begins_with_full_backup() || earlier.as_ref().is_some_and(|it| it.has_serials);
     let has_serials = are_all_seen && saved.is_some_and(|saved| saved.serial_floor.is_some());
+    let own_buckets = Some(settings::digest_of_buckets(&present.buckets));
+    let are_restored = earlier.as_ref().is_some_and(|mark| mark.buckets == own_buckets);
+    if saved.is_some() && (job.options.standby || are_restored) {
+        present.buckets.clear();
+    }
+    settings::compare_buckets(job, Some(&present.buckets)).context("no value was restored")?;
     if let Some(saved) = saved {
         settings::replace(job, &mut present, saved, has_serials, earlier.is_none());
         (registries.rules, registries.buckets) = (present.rules.len() as u64, saved.buckets.len() as u64);
     }
-    let maker = Maker { rules: settings::in_force(site.prefix(), &present), has_serials };
+    let maker = Maker::new(site, settings::in_force(site.prefix(), &present), has_serials)?;
     let restored = Restored::of(&job.chain, job.names.prefixes().expect("it has a site"));
-    let mark = Mark { restored, rules: saved.map(|_| settings::digest(&present.rules)), has_serials };
+    let buckets = saved.map(|saved| settings::digest_of_buckets(&saved.buckets));
+    let mark = Mark { restored, rules: saved.map(|_| settings::digest(&present.rules)), buckets, has_serials };
     let unread = Mutex::new(site.span());
     let staged = job.each_place(|place| stage_values(job, feed, &maker, place, &unread));
     let report = staged.and_then(|totals| {
@@ -175,11 +184,11 @@ fn fill(
     report.and_then(|report| sealed.map(|()| report))
 }
 
-/// Those of the archive's values that the prefix lacks. Of a lone archive, the keys before `unread` have all their rows.
+/// Those of the archive's values that the prefix lacks, or can't read. Of a lone archive, the keys before `unread` have all their rows.
 fn stage_values(job: &Job, feed: &Feed<Http>, maker: &Maker, place: Place, unread: &Mutex<Span>) -> Result<Totals> {
     let mut meter = job.meter.sibling();
     rows::each_batch(job, place, |batch| {
-        let (mut present, mut missing, open) = (BTreeMap::new(), Vec::new(), rows::first_open(&batch));
+        let (mut present, mut all, open) = (BTreeMap::new(), Vec::new(), rows::first_open(&batch));
         // A few changes would have all the keys between them listed.
         if !job.chain.lists_only_changes(place) {
             let [least, greatest] = rows::bounds_of(&batch).map(|key| Key::user(&key));
@@ -192,22 +201,27 @@ fn stage_values(job: &Job, feed: &Feed<Http>, maker: &Maker, place: Place, unrea
                 Ok(())
             })?;
         }
+        let mut equal = Vec::new();
         for (saved, value) in batch {
             rows::count(&mut meter, &saved, value.size());
-            let made = maker.make(job, place, saved, value.size())?;
+            let has_own_time = rows::replaced_at_source(job, &saved.lineage).is_some();
+            let made = maker.make(job, saved, value.size())?;
             let StagedRow { key, order, row: Some(wanted), .. } = &made.staged else {
                 unreachable!("it is no removal")
             };
             // Otherwise it has the time of an earlier restore.
-            let is_same = |row: Row| match job.options.standby {
+            let is_same = |row: Row| match has_own_time {
                 true => row.is_same_as(wanted),
                 false => Row { replaced_unix_ms: wanted.replaced_unix_ms, ..row }.is_same_as(wanted),
             };
-            if !present.remove(&(key.clone(), *order)).is_some_and(is_same) {
-                missing.push((made, value));
-            }
+            let row = (key.clone(), *order);
+            let is_equal = present.remove(&row).is_some_and(is_same);
+            all.push((is_equal.then_some(equal.len()), (made, value)));
+            equal.extend(is_equal.then_some(row));
         }
-        rows::stage(feed, missing)?;
+        let unreadable = job.probe.unreadable(&equal)?;
+        all.retain(|(at, _)| at.is_none_or(|at| unreadable.binary_search(&at).is_ok()));
+        rows::stage(feed, all.into_iter().map(|(_, row)| row).collect())?;
         let mut unread = unread.lock().expect("nothing panics under this lock");
         *unread = unread.from(&open);
         Ok(())

@@ -27,6 +27,7 @@ use crate::{
     chain::{Chain, Place},
     check::{check, check_storable},
     foreign::Naming,
+    probe::Probe,
     site::{Http, site},
     source::Settings,
     threads::{for_each, retrying, run_blocking, wait},
@@ -109,6 +110,7 @@ struct Job<'a> {
     format: Format,
     /// The prefix that gets the keys. `None` if no rows can be staged there, and so only values are put.
     site: Option<Site<Http>>,
+    probe: Probe,
     /// The chain gives kept versions. That isn't known of a pipe.
     has_versions: bool,
     jobs: usize,
@@ -146,7 +148,10 @@ impl Options {
             job.omissions.add(Omission::Revocations, revoked::name_revoked(job.client, &ids, note, &job.chain)?);
         }
         let is_whole = job.omissions.report(|omission| match omission {
-            Omission::VersionsOfOtherKeys | Omission::Rules => self.keep_existing || self.partial,
+            Omission::VersionsOfOtherKeys
+            | Omission::UnreadableVersions
+            | Omission::Rules
+            | Omission::BucketSettings => self.keep_existing || self.partial,
             _ => self.partial,
         });
         cluster.report(&report, format_args!("Restored {report}"))?;
@@ -178,6 +183,7 @@ impl Options {
             warn(format_args!("Names are taken as `tar -x` takes them, so {path:?} is {key:?}; see --exact-names"));
         }
         let names = Names::new(&self.prefix, self.into.as_deref(), chain.last().header.as_ref());
+        let probe = Probe { site: site(cluster, names.prefixes().map_or("", |it| it.into), "the cluster")?, format };
         let (mut site, mut copy_of) = (None, None);
         if let Some(into) = names.prefixes().map(|it| it.into).filter(|_| format >= Format::SEVENTH) {
             copy_of = status.copies.remove(into);
@@ -185,8 +191,7 @@ impl Options {
             others.try_for_each(|other| {
                 Err(anyhow::anyhow!("{other:?} is a copy, which takes no writes; promote it first"))
             })?;
-            let whole = self::site(cluster, into, "the cluster")?;
-            site = rows::persist(|| whole.is_owned())?.then_some(whole);
+            site = rows::persist(|| probe.site.is_owned())?.then(|| probe.site.clone());
         }
         let mut has_versions = false;
         if !chain.last().is_pipe() {
@@ -209,8 +214,9 @@ impl Options {
         );
         let jobs = self.jobs.map_or((status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS), NonZeroUsize::get);
         let (omissions, meter) = Default::default();
-        let job = Job { options: self, client, chain, names, format, site, has_versions, jobs, omissions, meter };
-        // A node of release 0.6.0 would drop them, and say nothing. No later restore changes a bucket that exists.
+        let job =
+            Job { options: self, client, chain, names, format, site, probe, has_versions, jobs, omissions, meter };
+        // A node of release 0.6.0 would drop them, and say nothing.
         ensure!(
             format >= Format::SEVENTH || self.partial || !job.registries().is_some_and(settings::has_policies),
             "its buckets' policies need a cluster that has run `finish-upgrade`; --partial leaves them out"

@@ -14,9 +14,11 @@ pub enum Omission {
     UnconfirmedRules,
     OvertakenRules,
     Buckets,
+    BucketSettings,
     Policies,
     VersionsWithoutRight,
     VersionsOfOtherKeys,
+    UnreadableVersions,
     Revocations,
 }
 
@@ -37,9 +39,11 @@ impl Omission {
             Self::UnconfirmedRules => ("rule", "the backup was made between `recover` and `rule confirm`"),
             Self::OvertakenRules => ("rule", "somebody has changed a rule or made a bucket meanwhile; run it again"),
             Self::Buckets => ("bucket", "that needs a read-write key with no prefix"),
+            Self::BucketSettings => ("bucket", "this cluster has one of its own with that name, and other settings"),
             Self::Policies => ("policy document", "that needs `finish-upgrade`"),
             Self::VersionsWithoutRight => ("kept version", "that needs an owner's key, and `finish-upgrade`"),
             Self::VersionsOfOtherKeys => ("kept version", "their keys are in use here; --into brings them back"),
+            Self::UnreadableVersions => ("kept version", "they are here and can't be read; --into brings them back"),
             Self::Revocations => ("revocation", "a restore makes none; see `oncekv key revoke`"),
         };
         format!("Left out {}, as {reason}", counted(count, noun))

@@ -1,6 +1,11 @@
 //! Restores one value as a client would put it. The value that a key has is the saved one only if its bytes and all its attributes are.
 
-use crate::{archive::Saved, threads::wait};
+use super::Job;
+use crate::{
+    archive::Saved,
+    probe::{Probe, row_of},
+    threads::wait,
+};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Write};
@@ -39,23 +44,37 @@ pub async fn delete(client: Client, key: String, existing: Existing) -> Result<b
 
 /// A plain list of parts may have been restored as an attribute, or as the parts themselves.
 /// The time of a put is followed by the value's date, which changes if it lay ahead.
-fn comparable(attributes: Attributes) -> Attributes {
+pub fn comparable(attributes: Attributes) -> Attributes {
     let mut saved = Saved { attributes, ..Saved::default() };
     saved.take_parts();
     saved.attributes.get_mut(PUT_AT).into_iter().for_each(|text| text.truncate(text.find('/').unwrap_or(text.len())));
     saved.attributes
 }
 
+/// For a download and a source of one size.
+pub fn has_bytes(mut found: Download, source: &mut dyn Read) -> Result<bool> {
+    let mut saved = Vec::new();
+    while let Some(bytes) = wait(found.next_bytes())? {
+        saved.resize(bytes.len(), 0);
+        source.read_exact(&mut saved)?;
+        if bytes != saved {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// `whole` and `streamed` say whether the key now has the saved value. If not, it has another.
 pub struct Put {
     client: Client,
+    probe: Probe,
     saved: Saved,
     existing: Existing,
 }
 
 impl Put {
-    pub fn new(client: &Client, saved: Saved, existing: Existing) -> Self {
-        Self { client: client.clone(), saved, existing }
+    pub fn new(job: &Job, saved: Saved, existing: Existing) -> Self {
+        Self { client: job.client.clone(), probe: job.probe.clone(), saved, existing }
     }
 
     pub async fn whole(mut self, bytes: Bytes) -> Result<bool, Error> {
@@ -91,16 +110,7 @@ impl Put {
         if self.existing != Existing::Overwrite
             && let Some(record) = wait(look_up(&self.client, &self.saved.key))?
         {
-            let Some(mut found) = wait(self.download_if_alike(&record, size))? else { return Ok(false) };
-            let mut saved = Vec::new();
-            while let Some(bytes) = wait(found.next_bytes())? {
-                saved.resize(bytes.len(), 0);
-                source.read_exact(&mut saved)?;
-                if bytes != saved {
-                    return Ok(false);
-                }
-            }
-            return Ok(true);
+            return wait(self.download_if_alike(&record, size))?.map_or(Ok(false), |found| has_bytes(found, source));
         }
         let options = |put| match self.existing {
             Existing::Overwrite => self.keeping_all(put, &list).exactly_once(),
@@ -134,11 +144,15 @@ impl Put {
         is_ahead || crate::archive::unix_ms(&record.modified).is_ok_and(|it| it == self.saved.modified_unix_ms)
     }
 
-    /// The value of `record`, if it is to be compared, and only its bytes could differ.
+    /// The value of `record`, if it is to be compared, and only its bytes could differ. One that can't be read differs.
     async fn download_if_alike(&self, record: &Record, size: u64) -> Result<Option<Download>, Error> {
         let [found, saved] =
             [record.attributes.clone().unwrap_or_default(), self.saved.attributes.clone()].map(comparable);
         if self.existing == Existing::Keep || record.size != size || found != saved {
+            return Ok(None);
+        }
+        let row = row_of(record).map_err(|error| Error::Protocol(error.to_string()))?;
+        if !self.probe.can_read(&row).await.map_err(|error| Error::Unavailable(error.to_string()))? {
             return Ok(None);
         }
         Ok(self.client.download(&self.saved.key).await?.filter(|found| found.version == record.version))

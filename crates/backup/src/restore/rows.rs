@@ -2,7 +2,7 @@
 
 use super::Job;
 use crate::{
-    archive::{Saved, Value},
+    archive::{Lineage, Saved, Value},
     chain::Place,
     site::Http,
     threads::{retrying_as, wait},
@@ -14,11 +14,11 @@ use oncekv_api::{
     copy::{MAX_BYTES, MAX_ROWS},
 };
 use oncekv_command::transfer::Meter;
-use oncekv_copy::{Feed, ListedRow, Outcome, StagedRow};
+use oncekv_copy::{Feed, ListedRow, Outcome, Site, StagedRow};
 use oncekv_types::{
     Content, FirstWritten, GivenDate, Key, LATEST_UNIX_MS, MAX_VALUE_BYTES, Order, Row, Rules, Space, Span, Version,
 };
-use std::{io::Read, num::NonZeroU64, time::SystemTime};
+use std::{io::Read, num::NonZeroU64, time::Instant};
 use tokio::runtime::Handle;
 
 /// A batch ends with the value that reaches either.
@@ -85,9 +85,11 @@ pub fn each_row(feed: &Feed<Http>, span: &Span, mut each: impl FnMut(ListedRow) 
 /// What a backup leaves to the cluster that gets its rows.
 pub struct Maker {
     /// Those that will hold there.
-    pub rules: Rules,
+    rules: Rules,
     /// They are the source's, with their serials.
-    pub has_serials: bool,
+    has_serials: bool,
+    /// The cluster's time at that instant. Its rules go by it, and this machine's clock may be wrong.
+    began: (u64, Instant),
 }
 
 /// A row, and the sizes of its value's parts if they don't fit among its attributes.
@@ -97,7 +99,11 @@ pub struct Made {
 }
 
 impl Maker {
-    pub fn make(&self, job: &Job, place: Place, mut saved: Saved, size_bytes: u64) -> Result<Made> {
+    pub fn new(site: &Site<Http>, rules: Rules, has_serials: bool) -> Result<Self> {
+        Ok(Self { rules, has_serials, began: (persist(|| site.now_unix_ms())?, Instant::now()) })
+    }
+
+    pub fn make(&self, job: &Job, mut saved: Saved, size_bytes: u64) -> Result<Made> {
         let damaged = || format!("the version of {:?} in the backup is damaged", saved.key);
         let (key, version) = (Key::user(&saved.key)?, saved.version.parse::<Version>().with_context(damaged)?);
         let order = saved.lineage.order.as_deref().map(str::parse::<Order>).transpose().with_context(damaged)?;
@@ -116,12 +122,8 @@ impl Maker {
         let by_date = || self.rules.serial_for(&key, first);
         let rules = saved.lineage.serial.and_then(NonZeroU64::new).filter(|_| self.has_serials).or_else(by_date);
         let rules = rules.filter(|_| !saved.lineage.is_marker);
-        let replaced_unix_ms = order.map(|_| match job.options.standby {
-            true => {
-                saved.lineage.replaced_unix_ms.unwrap_or_else(|| job.chain.backups()[place.backup].latest_unix_ms())
-            }
-            false => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
-        });
+        let now_unix_ms = self.began.0 + self.began.1.elapsed().as_millis() as u64;
+        let replaced_unix_ms = order.map(|_| replaced_at_source(job, &saved.lineage).unwrap_or(now_unix_ms));
         let expire = self.rules.rule(&key).and_then(|rule| rule.expire);
         let spared_unix_ms = expire.zip(first).and_then(|(expire, first)| expire.last_spared_unix_ms(first));
         // The key's other versions may get that date too.
@@ -140,6 +142,11 @@ impl Maker {
         };
         Ok(Made { staged: StagedRow { key, order, row: Some(row), content: None }, list })
     }
+}
+
+/// Only a standby keeps that time. Otherwise `for` counts from the restore.
+pub fn replaced_at_source(job: &Job, lineage: &Lineage) -> Option<u64> {
+    lineage.replaced_unix_ms.filter(|_| job.options.standby)
 }
 
 /// Each key's rows keep their order, so that each is encoded against the one before.

@@ -1,6 +1,6 @@
 //! Gives a cluster a backup's rules, buckets and access keys.
 //!
-//! A standby's rules and buckets are the backup's. So are the rules of a copy that has none of its own. Any other cluster only gets
+//! A standby's rules and buckets are the backup's. So are those of a copy that has none of its own. Any other cluster only gets
 //! those that it lacks, and that take nothing from it.
 
 use super::{
@@ -9,21 +9,17 @@ use super::{
     judge::{Setting, Table, judge},
     omissions::Omission,
 };
-use crate::threads::wait;
-use anyhow::{Context, Result};
+use crate::{
+    archive::buckets::{Buckets, POLICY, settings_of},
+    threads::wait,
+};
+use anyhow::{Context, Result, ensure};
 use oncekv_access::Credentials;
 use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries, copy::CopySettings};
 use oncekv_client::{Client, Entry, Error, Method};
 use oncekv_command::output::warn;
 use oncekv_types::{Format, PrefixRules, Rules};
-use serde_json::Value;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    num::NonZeroU64,
-};
-
-/// In a bucket's record.
-const POLICY: &str = "policy";
+use std::{collections::BTreeSet, num::NonZeroU64};
 
 fn changed(table: &Table, change: fn(PrefixRules) -> PrefixRules) -> Table {
     let records = table.iter().map(|(prefix, rules)| (prefix.clone(), change(rules.clone())));
@@ -34,6 +30,37 @@ fn changed(table: &Table, change: fn(PrefixRules) -> PrefixRules) -> Table {
 pub fn digest(table: &Table) -> u64 {
     let halves = Vec::from_iter(Setting::all_in(table).map(|it| (it.of(table).map(PrefixRules::portable), it.prefix)));
     xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&halves).expect("they are plain data"))
+}
+
+/// The same. A bucket's date is left out, as one that was here before keeps its own.
+pub fn digest_of_buckets(buckets: &Buckets) -> u64 {
+    let all = Vec::from_iter(buckets.iter().map(|(name, bucket)| (name, settings_of(bucket))));
+    xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&all).expect("they are plain data"))
+}
+
+/// Names each bucket that stays as it is here, though the backup's differs. It reads the `own` ones if they aren't given.
+///
+/// It fails if one has a policy of its own, since that may open objects to anyone that the source kept private.
+pub fn compare_buckets(job: &Job, own: Option<&Buckets>) -> Result<()> {
+    let Some(saved) = job.registries().filter(|saved| !saved.buckets.is_empty()) else { return Ok(()) };
+    let own = match own {
+        Some(own) => own,
+        None => &read(job.client)?.unwrap_or_default().buckets,
+    };
+    for (name, own, saved) in own.iter().filter_map(|(name, own)| Some((name, own, saved.buckets.get(name)?))) {
+        ensure!(
+            own.get(POLICY).is_none() || own[POLICY] == saved[POLICY] || job.options.partial,
+            "the bucket {name:?} has a policy here that the backup's lacks, so private objects could turn public; delete the policy, \
+             or accept that with --partial"
+        );
+        if settings_of(own) != settings_of(saved) {
+            warn(format_args!(
+                "Left the policy and CORS rules of the bucket {name:?} as they are here, though the backup's differ"
+            ));
+            job.omissions.add(Omission::BucketSettings, 1);
+        }
+    }
+    Ok(())
 }
 
 /// Whether a copy gets the backup's rules in place of the `present` ones. `earlier` is the mark that the chain continues.
@@ -64,9 +91,6 @@ pub fn replace(job: &Job, settings: &mut CopySettings, saved: &Registries, has_s
     let [own, new] = [&settings.rules, &rules].map(|table| changed(table, PrefixRules::portable));
     for prefix in own.keys().filter(|prefix| is_first && own.get(*prefix) != new.get(*prefix)) {
         warn(format_args!("This cluster's rules for {prefix:?} give way to the backup's"));
-    }
-    if job.options.standby {
-        settings.buckets.clear();
     }
     for (name, bucket) in &saved.buckets {
         let own = settings.buckets.entry(name.clone()).or_insert_with(|| bucket.clone());
@@ -161,7 +185,7 @@ fn missing_rules(job: &Job, saved: &Registries) -> Result<(Table, u64)> {
 }
 
 /// Gives each bucket's rules the date of that bucket, if it is among these. Otherwise they would outlive it.
-fn tie_to_buckets(table: &mut Table, buckets: &BTreeMap<String, Value>) {
+fn tie_to_buckets(table: &mut Table, buckets: &Buckets) {
     for (prefix, record) in table {
         let date = buckets.get(prefix.trim_end_matches('/')).and_then(|bucket| bucket["created_unix_ms"].as_u64());
         record.bucket.iter_mut().zip(date).for_each(|(rules, date)| rules.created_unix_ms = date);

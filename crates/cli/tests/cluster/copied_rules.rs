@@ -304,3 +304,19 @@ fn a_restore_among_other_keys_loses_no_versioning_unsaid_if_a_client_makes_its_b
     cluster.run(&restore).text();
     assert!(is_versioned(&cluster));
 }
+
+#[test]
+fn a_restore_of_a_prefix_sets_no_rule_whatever_wider_ones_say_and_however_they_change() {
+    let [source, target] = sites();
+    rule(&source, "set --all --expire 9d");
+    put(&source, "docs/a", "1");
+    let restore = format!("restore {} --prefix docs/", back_up(&source, "1.tar"));
+    rule(&target, "set --all --expire 3d");
+    target.run(&format!("{restore} --standby")).text();
+    rule(&target, "set --all --history");
+    let before = rules(&target)[""].take();
+    target.run(&format!("{restore} --standby")).text();
+    target.run(&format!("mirror docs/ --to {} --promote", target.endpoint())).text();
+    target.run(&format!("{restore} --into other/")).text();
+    assert_eq!(rules(&target), json!({ "": before }));
+}

@@ -502,3 +502,18 @@ fn an_interrupted_restore_says_only_that() {
     assert!(!restore.0.wait().unwrap().success());
     assert!(said.contains("interrupted") && !said.contains("panicked"), "{}", said.trim());
 }
+
+#[test]
+fn a_restored_version_s_time_is_the_cluster_s_though_the_command_s_clock_is_slow() {
+    let [source, target] = sites();
+    source.run("rule set --all --history").text();
+    ["1", "2"].iter().for_each(|value| put(&source, "a", value));
+    let folders = std::fs::read_dir("/usr/lib").unwrap().map(|entry| entry.unwrap().path());
+    let library = folders.map(|folder| folder.join("faketime/libfaketimeMT.so.1")).find(|path| path.exists());
+    let mut restore = target.command(&format!("restore {}", back_up(&source, "1.tar")));
+    restore.env("LD_PRELOAD", library.expect("libfaketime is not installed")).env("FAKETIME", "-2h");
+    restore.envs(["FAKETIME_DONT_FAKE_MONOTONIC", "FAKETIME_DISABLE_SHM", "NO_FAKE_STAT"].map(|name| (name, "1")));
+    crate::harness::Ran::from(restore.output().unwrap()).text();
+    let replaced = |site: &Cluster| site.node(1).get("/v1/scan?versions=true").lines()[1]["replaced"].to_string();
+    assert!(replaced(&target) > replaced(&source));
+}

@@ -2,6 +2,7 @@
 
 use crate::{
     backup_changes::{put, remove},
+    copied_rules::{bucket, tag},
     harness::{Cluster, Ran, until},
     http::kv,
     mirror::{lose_writes, mirror, values},
@@ -249,4 +250,30 @@ fn the_date_of_a_value_that_never_arrived_holds_for_none_once_a_copy_is_promoted
         let status = |date: &str| site.node(1).send("GET", "/v1/kv/a", &[("if-unmodified-since", date)], b"").status;
         assert_eq!([status(&old), status(&lost)], [200, 412]);
     }
+}
+
+#[test]
+fn a_standby_s_restore_names_tags_that_only_it_has_and_another_value_with_the_same_date() {
+    let [source, standby] = sites();
+    let unpack = |text: &str| {
+        let (mut archive, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
+        header.set_size(text.len() as u64);
+        header.set_mtime(1_700_000_000);
+        archive.append_data(&mut header, "docs/index", text.as_bytes()).unwrap();
+        source.pipe(&archive.into_inner().unwrap(), "restore --overwrite").text();
+    };
+    bucket(&source, "PUT");
+    unpack("one");
+    let line = format!("restore --standby {}", back_up(&source, "1.tar"));
+    standby.run(&line).text();
+    promote(&standby);
+    tag(&standby, "docs", "index");
+    unpack("two");
+    for site in [&standby, &source] {
+        let before = rows(site);
+        site.run(&line).fails_with("would lose 1 value");
+        assert_eq!(rows(site), before);
+    }
+    unpack("one");
+    source.run(&line).text();
 }

@@ -45,6 +45,7 @@ fn check_span(call: &Call, span: &Span) -> Result<(), Failure> {
 impl Api {
     pub(crate) async fn read_for_copy(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         let read = take(&mut self.receive(call, upload).await?.0)?;
+        let reads_bytes = matches!(read, Read::Readable { .. });
         match read {
             Read::Cut { span, stays_open } => {
                 check_span(call, &span)?;
@@ -69,12 +70,16 @@ impl Api {
             Read::List(snapshot, selections) => self.list_rows(call, snapshot, selections).await,
             Read::Values { snapshot, values, room_bytes } => self.read_values(call, snapshot, values, room_bytes).await,
             Read::Large(snapshot, position) => self.read_large(call, snapshot, position).await,
-            Read::Pieces { key, order, checked } => {
+            Read::Pieces { key, order, checked } | Read::Readable { key, order, checked } => {
                 call.grant.require_key(Role::ReadOnly, &key)?;
                 if !key.could_be_stored() {
                     return Err(bad_body("no row has this key"));
                 }
-                Ok(records(Records::of(&match self.large(call).audit_row(&key, order, checked).await? {
+                let finding = match reads_bytes {
+                    true => self.large(call).try_row(&key, order, checked).await?,
+                    false => self.large(call).audit_row(&key, order, checked).await?,
+                };
+                Ok(records(Records::of(&match finding {
                     Finding::Whole => Pieces::Whole,
                     Finding::Broken => Pieces::Broken,
                     Finding::WholeUpTo(version, offset) => Pieces::WholeUpTo(version, offset),

@@ -1,0 +1,81 @@
+//! A row that is equal to its backup's counts only if its value can be read.
+
+use crate::{
+    harness::{Cluster, until},
+    http::kv,
+    restored_histories::{back_up, sites},
+};
+use oncekv_types::MAX_VALUE_BYTES;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::fs;
+
+const SMALL: &str = "--nodes 1 --drives 1 --set storage.capacity=64MiB --set storage.drive_capacity=512MiB";
+/// Together they are more than the flash holds. The first is large.
+const KEYS: usize = 64;
+
+fn key(number: usize) -> String {
+    format!("docs/{number:02}")
+}
+
+fn value(number: usize, draft: u64) -> Vec<u8> {
+    let mut bytes = vec![0; if number == 0 { MAX_VALUE_BYTES + 1 } else { 1_000_000 }];
+    StdRng::seed_from_u64(draft << 32 | number as u64).fill(&mut bytes[..]);
+    bytes
+}
+
+fn load(site: &Cluster, draft: u64) {
+    for number in 0..KEYS {
+        let (path, value) = (kv(&key(number)), value(number, draft));
+        until("the put is taken", || site.node(1).send("PUT", &path, &[], &value).status < 300);
+    }
+}
+
+fn check(site: &Cluster, draft: u64) {
+    (0..KEYS).for_each(|it| assert!(site.node(1).get(&kv(&key(it))).body == value(it, draft), "{}", key(it)));
+}
+
+fn replace_drive(site: &mut Cluster) {
+    site.stop();
+    fs::remove_dir_all(site.path("data/n1-drive1")).unwrap();
+    fs::create_dir(site.path("data/n1-drive1")).unwrap();
+    site.run("init --config data/n1.toml --drive data/n1-drive1").text();
+    site.try_start(SMALL).unwrap();
+    let is_lost = |number| site.node(1).get(&kv(&key(number))).status == 503;
+    until("it has lost the first values", || is_lost(0) && is_lost(1));
+}
+
+#[test]
+fn a_restore_replaces_the_unreadable_values_that_have_its_versions_or_fails() {
+    let mut site = Cluster::start(SMALL);
+    load(&site, 0);
+    back_up(&site, "1.tar");
+    replace_drive(&mut site);
+    site.run("restore 1.tar").fails_with(r#"of "docs/01""#);
+    site.run("restore 1.tar --overwrite").text();
+    check(&site, 0);
+}
+
+#[test]
+fn a_restore_replaces_a_later_unreadable_value_of_the_same_size() {
+    let ([source], mut site) = (sites(), Cluster::start(SMALL));
+    load(&source, 0);
+    load(&site, 1);
+    replace_drive(&mut site);
+    site.run(&format!("restore {} --overwrite --timeout 5s", back_up(&source, "1.tar"))).text();
+    check(&site, 0);
+}
+
+#[test]
+fn a_standby_that_is_given_its_chain_again_gets_its_unreadable_values_and_versions_back() {
+    let ([source], mut standby) = (sites(), Cluster::start(SMALL));
+    source.run("rule set --all --history").text();
+    load(&source, 0);
+    source.node(1).put(&key(2), "later");
+    source.node(1).put(&key(2), value(2, 0));
+    let line = format!("restore --standby {}", back_up(&source, "1.tar"));
+    standby.run(&line).text();
+    replace_drive(&mut standby);
+    standby.run(&line).text();
+    check(&standby, 0);
+    back_up(&standby, "2.tar");
+}
