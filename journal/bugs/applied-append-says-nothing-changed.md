@@ -6,4 +6,8 @@
 
 **Cause.** `keep_trying` in `client/src/transport.rs` puts the last attempt's message into `OutcomeUnknown`, and a node's message speaks only for that attempt.
 
-**Open.** `cases/applied-append-says-nothing-changed.py` shows it.
+**Fix.** An unknown outcome quotes a refusal only up to its "nothing changed", in the Rust and TypeScript clients.
+
+**Cost.** None.
+
+**Test.** `an_unknown_outcome_quotes_a_later_refusal_s_cause_and_not_its_advice`.

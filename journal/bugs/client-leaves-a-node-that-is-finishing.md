@@ -6,4 +6,8 @@
 
 **Cause.** `Gate::drain` stops listening, so the client's probes of `/healthz` are refused, and `probe` in `client/src/watch.rs` marks the node as silent. `until_gone` then ends every request to it, though their bytes still move.
 
-**Open.** `cases/client-leaves-a-node-that-is-finishing.py` shows it.
+**Fix.** A probe whose connection is refused ends no request that would lose by leaving. The machine is up, so its node is finishing them, or their connections will break by themselves.
+
+**Cost.** Behind a firewall that refuses new connections and drops the packets of old ones, such a request waits for its own timer, 12 s or more.
+
+**Test.** `a_node_that_is_finishing_its_requests_is_waited_for`.

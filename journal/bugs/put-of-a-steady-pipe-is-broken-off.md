@@ -6,4 +6,8 @@
 
 **Cause.** `send_chunks` in `command/src/stream.rs` sends nothing until it has a whole MiB, so the node sees silence.
 
-**Open.** `cases/put-of-a-steady-pipe-is-broken-off.py` shows it.
+**Fix.** A chunk is sent unfilled once a second has passed.
+
+**Cost.** None for a fast source, whose chunks are as large as before.
+
+**Test.** `what_a_slow_source_has_given_is_sent_before_a_chunk_is_full`.

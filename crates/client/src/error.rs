@@ -63,6 +63,12 @@ impl Error {
     }
 }
 
+pub(crate) fn is_refused_connection(error: &(dyn std::error::Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |error| error.source());
+    causes
+        .any(|cause| cause.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::ConnectionRefused))
+}
+
 pub(crate) fn is_tls_failure(error: &(dyn std::error::Error + 'static)) -> bool {
     // An I/O error's `source` skips what it wraps.
     let causes = std::iter::successors(Some(error), |error| match error.downcast_ref::<io::Error>() {

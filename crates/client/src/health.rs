@@ -28,6 +28,8 @@ pub(crate) struct Health {
     inquiries: HashMap<Url, Instant>,
     /// It fails probes that others answer.
     is_silent: bool,
+    /// Its machine has refused the last probe's connection. So it is stopping, or the open ones will break by themselves.
+    pub is_refusing: bool,
     /// When another node named it as missing.
     named: Option<Instant>,
     contradicted: Option<Instant>,

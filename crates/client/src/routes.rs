@@ -221,7 +221,10 @@ impl Routes {
 
     /// Whether to stop waiting for it. It may have been chosen for want of any other.
     pub fn is_gone_beside_others(&self, url: &Url, heeds_hearsay: bool) -> bool {
-        let is_gone = |node: &Node| node.health.is_silent() || (heeds_hearsay && node.health.is_missing());
+        let is_gone = |Node { health, .. }: &Node| match heeds_hearsay {
+            true => health.is_silent() || health.is_missing(),
+            false => health.is_silent() && !health.is_refusing,
+        };
         self.nodes.get(url).is_some_and(is_gone) && !self.others_than(url).is_empty()
     }
 

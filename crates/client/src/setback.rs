@@ -108,6 +108,14 @@ pub(crate) fn behind_proxy(error: Error, call: &Call) -> Error {
     }
 }
 
+/// A node's refusal ends by saying that nothing changed, and what to do. That holds only for its own attempt.
+pub(crate) fn without_denial(mut error: Error) -> Error {
+    if let Error::OutcomeUnknown(why) = &mut error {
+        why.truncate(why.find("; nothing changed").unwrap_or(why.len()));
+    }
+    error
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

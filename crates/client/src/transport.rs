@@ -9,7 +9,7 @@ use crate::{
     pool::{Alone, Answer, Failure, Pool, Sending},
     read::Hot,
     routes::{Choice, Lookup, Routes, Traffic, Url},
-    setback::{Nameless, Setback, behind_proxy, is_from_node, is_verdict, speaks_for_one_copy},
+    setback::{Nameless, Setback, behind_proxy, is_from_node, is_verdict, speaks_for_one_copy, without_denial},
     watch::{LOOK_EVERY, once_slow},
     window::Pass,
 };
@@ -224,6 +224,7 @@ impl Transport {
         let has_proxy = || self.is_behind_proxy.load(Relaxed) || self.pool.has_been_declined();
         answer
             .map_err(|error| if may_have_twin.load(Relaxed) && has_proxy() { behind_proxy(error, call) } else { error })
+            .map_err(without_denial)
     }
 
     async fn keep_trying<T, F: Future<Output = Result<T, Setback>>>(

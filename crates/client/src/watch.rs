@@ -6,11 +6,13 @@
 //! may be sent again.
 //!
 //! Any other request waits until the node is *silent*: another answers the same probe far sooner. A slow link, or a busy
-//! client, delays both.
+//! client, delays both. One that refuses the probe's connection is waited for, since it may be finishing its requests.
 
 use crate::{
+    error::is_refused_connection,
     health::{LEAST_QUIET, MOST_QUIET},
     payload::Progress,
+    pool::Failure,
     routes::Url,
     transport::{ANSWER_TIME, Call, Transport},
 };
@@ -133,12 +135,13 @@ impl Transport {
     /// Ends only with an answer, of any kind but another cluster's.
     async fn ping(&self, url: &Url, pause: Duration) {
         let request = || self.request(&Call::new(Method::GET, "/healthz".into())).expect("the path is valid");
-        while !self
-            .pool
-            .send(url, request().0, &Default::default())
-            .await
-            .is_ok_and(|it| self.note_answer(url, it.headers()).is_ok())
-        {
+        loop {
+            let answer = self.pool.send(url, request().0, &Default::default()).await;
+            self.routes().health(url).is_refusing =
+                matches!(&answer, Err(Failure::NotSent(cause)) if is_refused_connection(&**cause));
+            if answer.is_ok_and(|it| self.note_answer(url, it.headers()).is_ok()) {
+                return;
+            }
             sleep(pause).await;
         }
     }

@@ -186,6 +186,14 @@ async fn after_a_doubt_only_a_verdict_from_the_log_is_a_refusal() {
 }
 
 #[tokio::test]
+async fn an_unknown_outcome_quotes_a_later_refusal_s_cause_and_not_its_advice() {
+    let body = json!({ "error": "no_space", "message": oncekv_types::Error::NoSpace.to_string() }).to_string();
+    let client = scripted(vec![failure(504, "outcome_unknown"), failure(507, "").map(|_| body.into())]).await;
+    let said = client.append("k", b"more").await.unwrap_err().to_string();
+    assert!(said.starts_with("the outcome is unknown") && said.ends_with("out of space"), "{said}");
+}
+
+#[tokio::test]
 async fn a_change_of_a_rule_in_doubt_is_not_repeated() {
     let in_doubt = async || scripted(vec![failure(504, "outcome_unknown"), named(Response::new("{}".into()))]).await;
     for answer in [in_doubt().await.set_rule("a", &Default::default()).await, in_doubt().await.remove_rule("a").await] {

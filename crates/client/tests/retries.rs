@@ -157,6 +157,21 @@ async fn a_silent_node_is_given_up_on_and_then_avoided() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_finishing_its_requests_is_waited_for() {
+    let (first, leader) = (Node::start(&[]).await, Node::start(&[]).await);
+    first.script.lock().unwrap().leader = Some(leader.url.clone());
+    leader.script.lock().unwrap().delay = Duration::from_secs(4);
+    let client = first.client();
+    client.load_routes("").await.unwrap();
+    let put = tokio::spawn(client.put("k", "").at_most_once().into_future());
+    while leader.seen().is_empty() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    leader.gate.drain(Duration::from_secs(60)).await;
+    assert_eq!(put.await.unwrap().unwrap(), "v1");
+}
+
+#[tokio::test]
 async fn a_slow_node_is_waited_for() {
     let (first, leader) = (Node::start(&[]).await, Node::start(&[]).await);
     first.script.lock().unwrap().leader = Some(leader.url.clone());

@@ -7,10 +7,13 @@ use oncekv_client::{Client, Error, Scanner, Write};
 use std::{
     io::{self, Read},
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 use tokio::{runtime::Handle, sync::mpsc};
 
 pub const CHUNK_BYTES: usize = 1 << 20;
+/// A chunk is sent unfilled after this long, or a node would take a slow source for a silent one.
+const CHUNK_TIME: Duration = Duration::from_secs(1);
 
 /// The value that follows a scan's latest record. Reading it blocks.
 pub struct ScannedValue<'a> {
@@ -67,14 +70,48 @@ pub fn put_reader(
 /// Blocks until `source` has ended, or the receiver has. A failure to read is sent on too.
 pub fn send_chunks(source: &mut dyn Read, sender: mpsc::Sender<io::Result<Bytes>>) -> io::Result<()> {
     loop {
-        let mut chunk = Vec::with_capacity(CHUNK_BYTES);
-        match source.take(CHUNK_BYTES as u64).read_to_end(&mut chunk) {
-            Ok(1..) if sender.blocking_send(Ok(Bytes::from(chunk))).is_ok() => {}
+        match read_chunk(source) {
+            Ok(chunk) if !chunk.is_empty() && sender.blocking_send(Ok(chunk.clone())).is_ok() => {}
             Ok(_) => return Ok(()),
             Err(error) => {
                 let _it_may_have_ended = sender.blocking_send(Err(error.kind().into()));
                 return Err(error);
             }
         }
+    }
+}
+
+/// Empty only at the end.
+fn read_chunk(source: &mut dyn Read) -> io::Result<Bytes> {
+    let (mut chunk, mut filled, began) = (vec![0; CHUNK_BYTES], 0, Instant::now());
+    while filled == 0 || (filled < CHUNK_BYTES && began.elapsed() < CHUNK_TIME) {
+        match source.read(&mut chunk[filled..]) {
+            Ok(0) => break,
+            Ok(bytes) => filled += bytes,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(Bytes::from(chunk).slice(..filled))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Late;
+
+    impl Read for Late {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            std::thread::sleep(CHUNK_TIME);
+            Ok(0)
+        }
+    }
+
+    #[test]
+    fn what_a_slow_source_has_given_is_sent_before_a_chunk_is_full() {
+        let (sender, mut receiver) = mpsc::channel(2);
+        send_chunks(&mut Late.chain(&b"first"[..]).chain(&b"second"[..]), sender).unwrap();
+        assert_eq!([(); 2].map(|()| receiver.blocking_recv().unwrap().unwrap()), ["first", "second"]);
     }
 }
