@@ -8,4 +8,10 @@ With `idle`, a mirror of equal sites sent 109 values again, as it does in every 
 **Cause.** `plan_point` (`copy/src/site.rs`) cuts a point to 128 KiB, and a part's is cut to 16 KiB, by lowering stamps. That is safe for a scan of changes, which only repeats some. But `removed` (`copy/src/overwrite.rs`) takes a row above the lowered stamp for one that the target never had.
 And a part's stamps stay low for as long as its quietest range does.
 
-**Open.** `cases/many-ranges-hide-a-drill-s-deletes.py` shows it.
+**Fix.** `removed` goes by `Point::upper_bound`, which for a point that was cut short is its greatest stamp.
+
+**Cost.** With such a point, the list may also have a key that is only new at the source.
+
+**Test.** `a_fitted_point_s_upper_bound_covers_the_stamps_that_it_has_lowered` (`types/src/points.rs`).
+
+**Open.** An idle mirror still sends values again. `cases/many-ranges-make-an-idle-mirror-resend.py` shows it.

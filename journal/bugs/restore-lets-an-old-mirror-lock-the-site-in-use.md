@@ -7,4 +7,8 @@ it locked that site, whose puts then got 409. No value was lost. The manual says
 
 **Cause.** A prefix has one plan, and a restore into an empty prefix replaces the one that records the promotion. `join` (`copy/src/join.rs`) then finds only the source's plan from the earlier switch, and takes the start for a failback.
 
-**Open.** `cases/restore-lets-an-old-mirror-lock-the-site-in-use.py` shows it.
+**Fix.** A new plan keeps the site from which the prefix last took over, and that plan's generation (`Plan::took_over`). The direction of a mirror goes by that too.
+
+**Cost.** After a drill that has restored into the target, the mirror needs `--resume`, as after any other.
+
+**Test.** `an_old_mirror_leaves_a_site_alone_that_has_taken_over_and_been_restored_into` (`cli/tests/cluster/mirror/switches.rs`).

@@ -8,4 +8,8 @@ Both sites had lost every `--expire` and `--for` for good. By reading, lifecycle
 **Cause.** `copy_settings` (`http/src/copy/settings.rs`) gives unconfirmed rules without all that deletes, and doesn't say so. The other site takes those for its own at its promotion, and the mirror back then replaces the originals.
 A restore names such an omission, and fails.
 
-**Open.** `cases/switches-erase-unconfirmed-rules.py` shows it.
+**Fix.** The settings say whether they lack anything that is unconfirmed, and `--switch` then refuses before it locks the source. A mirror goes on without those times, and brings them once they are confirmed.
+
+**Cost.** A planned switch waits for `rule confirm`. A promotion after a disaster still gives the rules without their times, and doesn't say so.
+
+**Test.** `an_expiry_that_recover_may_have_revived_is_copied_only_once_it_is_confirmed` (`cli/tests/cluster/mirror/rules.rs`).

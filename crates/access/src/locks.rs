@@ -8,9 +8,10 @@ use crate::{
     barrier::{ask_ranges, pass_ranges},
     rules::{MAX_TABLE_BYTES, table_bytes},
 };
-use oncekv_service::{Request, Response, Service};
-use oncekv_types::{CopyLock, Error, Key, PrefixRules, Space, Span};
-use std::{collections::BTreeMap, num::NonZeroU64};
+use futures_util::future::BoxFuture;
+use oncekv_service::{Answer, Request, Response, Service};
+use oncekv_types::{CopyLock, Error, Expire, Key, PrefixRules, Rule, Space, Span};
+use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
 type Table = Records<PrefixRules>;
 
@@ -124,13 +125,37 @@ impl Access {
             .collect()
     }
 
-    /// For a change that no leader judges, such as that of a bucket. It may miss a lock of the last second.
+    /// The store, for a change of another table that a lock on this name must stop. It looks for one between that table's read and
+    /// its conditional write. So whoever locks a prefix must then write that table.
+    pub fn unless_in_copy(&self, through: Arc<dyn Service>, name: &str) -> Arc<dyn Service> {
+        Arc::new(UnlessInCopy { access: self.clone(), through, name: name.into() })
+    }
+
+    /// For an early refusal, or a change that no copy carries. It may miss a lock that this node has not heard of.
     pub async fn refuse_in_copy(&self, name: &str) -> Result<(), Error> {
         let is_in = |copies: BTreeMap<String, String>| copies.keys().any(|prefix| name.starts_with(prefix));
         match is_in(self.known_copies()) && is_in(copies(&self.all_rules().await?)) {
             true => Err(Error::IsCopy),
             false => Ok(()),
         }
+    }
+}
+
+#[derive(Clone)]
+struct UnlessInCopy {
+    access: Access,
+    through: Arc<dyn Service>,
+    name: String,
+}
+
+impl Service for UnlessInCopy {
+    fn call(&self, request: Request) -> BoxFuture<'static, Answer> {
+        let Self { access, through, name } = self.clone();
+        Box::pin(async move {
+            access.rules.refresh().await?;
+            access.refuse_in_copy(&name).await?;
+            through.call(request).await
+        })
     }
 }
 
@@ -203,6 +228,28 @@ fn unlock(table: &mut Table, prefix: &str) -> Option<PrefixRules> {
     Some(theirs)
 }
 
+/// A promotion may have set a rule only to keep the source's date of an expiry. If it had the times of this site's shorter prefixes
+/// `before` a change, it gets their new ones. And as theirs would, it spares a bucket that has just been versioned.
+pub(crate) fn follow_shorter_prefixes(before: &Table, table: &mut Table) {
+    let times = |rule: Rule| (rule.history, rule.expire.map(|it| it.after_s));
+    let locked = locked(before);
+    for (prefix, old) in before.iter().filter(|(prefix, old)| old.is_inherited && !locked.contains_key(*prefix)) {
+        let [was, now] = [before, &*table].map(|table| inherited(table, prefix));
+        let Some(own) = table.get_mut(prefix).filter(|own| own.is_inherited) else { continue };
+        let [rule, wider, new] = [old.clone().exported().rule, was.rule, now.rule].map(Option::unwrap_or_default);
+        if wider != new && times(rule) == times(wider) {
+            match rule.expire.zip(new.expire) {
+                Some((since, Expire { after_s, .. })) => {
+                    own.rule = Some(Rule { expire: Some(Expire { after_s, ..since }), ..new })
+                }
+                None => own.set_rule(None),
+            }
+        } else if now.is_versioned() && !was.is_versioned() {
+            own.rule.iter_mut().flat_map(|rule| &mut rule.history).for_each(|history| history.for_s = None);
+        }
+    }
+}
+
 /// What shorter prefixes say of this one's keys. The rule has the same effect if it is set on the prefix itself.
 fn inherited(table: &Table, prefix: &str) -> PrefixRules {
     let (mut inherited, mut is_versioned) = (PrefixRules::default(), false);
@@ -218,7 +265,7 @@ fn inherited(table: &Table, prefix: &str) -> PrefixRules {
             }
             (inherited.rule, inherited.bucket) = (inherited.rule.or(rule), inherited.bucket.or(bucket));
         }
-        is_versioned |= rules.bucket.as_ref().is_some_and(|bucket| bucket.versioning.is_some());
+        is_versioned |= rules.is_versioned();
     }
     inherited
 }
@@ -226,7 +273,7 @@ fn inherited(table: &Table, prefix: &str) -> PrefixRules {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_types::{BucketRules, History, Rule, Rules, Versioning};
+    use oncekv_types::{BucketRules, History, Rules, Versioning};
 
     /// Each prefix has one of six records, by the digits of the number.
     fn table(mut number: u32) -> Table {
@@ -239,6 +286,52 @@ mod tests {
             (prefix.to_owned(), PrefixRules { rule: (digit % 3 > 0).then_some(rule), bucket, ..PrefixRules::default() })
         };
         exported(["", "b", "b/", "b/c"].map(&mut record).into())
+    }
+
+    fn with_rule(prefix: &str, rule: Rule) -> Table {
+        [(prefix.to_owned(), PrefixRules { rule: Some(rule), ..PrefixRules::default() })].into()
+    }
+
+    fn switch(source: &Table, mut target: Table, prefix: &str) -> Table {
+        target.entry(prefix.into()).or_default().copy = Some(CopyLock::default());
+        replace(&mut target, prefix, &copied(exported(source.clone()), prefix, 0), 0).unwrap();
+        unlock(&mut target, prefix);
+        target
+    }
+
+    fn change(before: &Table, edit: impl Fn(&mut Table)) -> Table {
+        let mut table = before.clone();
+        edit(&mut table);
+        follow_shorter_prefixes(before, &mut table);
+        table
+    }
+
+    #[test]
+    fn a_promoted_prefix_follows_a_wider_expiry_that_both_sites_had_and_keeps_its_source_s_date() {
+        let expiry = |after_s, since| Rule { history: None, expire: Some(Expire::new(after_s, since)) };
+        let rule = |table: Table| Rules::from(table).rule(&Key::new(Space::User, "b/a"));
+        let west = switch(&with_rule("", expiry(5, 200)), with_rule("", expiry(5, 100)), "b/");
+        let lengthened = change(&west, |table| table.extend(with_rule("", expiry(900, 100))));
+        assert_eq!(rule(lengthened.clone()), Some(expiry(900, 200)));
+        assert_eq!(rule(change(&west, |table| _ = table.remove(""))), None);
+        let east = with_rule("", expiry(900, 200));
+        assert_eq!(exported(switch(&lengthened, east.clone(), "b/")), east);
+
+        let other = switch(&east, with_rule("", expiry(5, 100)), "b/");
+        assert_eq!(rule(change(&other, |table| table.extend(with_rule("", expiry(1, 100))))), Some(expiry(900, 200)));
+    }
+
+    #[test]
+    fn a_rule_that_a_promotion_has_set_spares_a_bucket_that_is_versioned_later_at_both_sites() {
+        let east = with_rule("", Rule { history: Some(History { every_s: None, for_s: Some(2) }), expire: None });
+        let end = |table: &Table| Rules::from(table.clone()).end_of_version_unix_ms(&Key::user("b/cd").unwrap(), 0, 0);
+        let bucket = BucketRules { versioning: Some(Versioning::Enabled), ..BucketRules::default() };
+        for prefix in ["b/", "b/c"] {
+            let west = switch(&east, Table::new(), prefix);
+            assert_eq!(end(&west), Some(2000));
+            let west = change(&west, |table| table.entry("b/".into()).or_default().bucket = Some(bucket.clone()));
+            assert_eq!([end(&west), end(&switch(&west, east.clone(), prefix))], [None; 2], "{prefix}");
+        }
     }
 
     #[test]

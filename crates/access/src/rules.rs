@@ -290,8 +290,9 @@ impl Access {
         edit: impl Fn(&mut Records<PrefixRules>),
     ) -> Result<bool, AccessError> {
         let checked = |table: &mut Records<PrefixRules>| {
-            let locked = locks::locked(table);
+            let (before, locked) = (table.clone(), locks::locked(table));
             edit(table);
+            locks::follow_shorter_prefixes(&before, table);
             tidy(table)?;
             if locks::locked(table) == locked { Ok(()) } else { Err(AccessError::Store(Error::IsCopy)) }
         };

@@ -44,8 +44,16 @@ fn a_copy_s_notes() {
         seen: Some(point(9)),
         backlog: Some(Backlog { from: key(), began: point(10) }),
     };
-    golden.variants([Note::Plan(plan.into()), Note::Part(part.into()), Note::Heartbeat(1)]);
+    let chunk = SettingsChunk { id: 1, round: 2, number: 3, bytes: "{}".into() };
+    golden.variants([Note::Plan(plan.into()), Note::Part(part.into()), Note::Heartbeat(1), Note::Settings(chunk)]);
     let pieces_seen = Some(Recoveries { eras: 2, greatest: (3, Stamp(4)) });
     golden.record(Plan { installed: 1, pieces_seen, ..Plan::new(Origin::Backups, 1, 2, 3) });
+    golden.record(Plan {
+        due_settings: Some(DueSettings { id: 4, follows_rows: true }),
+        staged_settings: Some(5),
+        settings_seen: Some(6),
+        took_over: Some((Origin::Cluster([7; 16]), 8)),
+        ..Plan::new(Origin::Backups, 1, 2, 3)
+    });
     insta::assert_snapshot!(golden);
 }

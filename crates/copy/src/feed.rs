@@ -84,6 +84,15 @@ impl<T: Transport> Site<T> {
     }
 }
 
+/// An earlier call may have noted its install or its settings, and failed to hear of that.
+fn catch_up(plan: &mut Noted<Plan>, notes: &Notes) {
+    let Some(now) = &notes.plan else { return };
+    let Plan { installed, due_settings, staged_settings, .. } = now.note;
+    if now.note == (Plan { installed, due_settings, staged_settings, ..plan.note.clone() }) {
+        *plan = now.clone();
+    }
+}
+
 /// Any number of its calls may be under way together, but none beside one that takes `&mut self`.
 pub struct Feed<T> {
     writer: Writer<T>,
@@ -119,7 +128,7 @@ impl<T: Transport> Feed<T> {
             None => {}
         };
         let mut plan = begin(target, &notes, Origin::Backups, 0, carry_over).await?;
-        prepare(target, source_name, &plan).await?;
+        prepare(target, source_name, &mut plan).await?;
         let (stamps, pieces) = (target.stamps(&target.span()).await?, target.recoveries_of_pieces().await?);
         let standing = target.standing_by(&Notes { plan: Some(plan.clone()), ..notes.clone() }).await?;
         let gives = match &standing {
@@ -186,27 +195,33 @@ impl<T: Transport> Feed<T> {
         self.writer.stage_large(self.round, row, LargeValue { parts, checksum: None }, chunks, false).await
     }
 
+    /// Call it before any row of a state with these settings is staged, in case an operator installs that with no seal.
+    pub async fn stage_settings(&mut self, settings: &CopySettings) -> Result<()> {
+        let (site, plan) = (&self.writer.site, self.plan.as_mut().expect("it has locked the prefix"));
+        catch_up(plan, &site.notes().await?);
+        let id = site.stage_settings(&plan.note, settings).await?;
+        site.revise(plan, |plan| plan.staged_settings = Some(id)).await
+    }
+
     /// Gives the prefix these settings, and all that has been staged. That is the state which `mark` names from now on.
     pub async fn seal(&mut self, mark: String, settings: Option<&CopySettings>) -> Result<()> {
         let (Writer { site, span, .. }, plan) = (&self.writer, self.plan.as_mut().expect("it has locked the prefix"));
         self.writer.settle().await?;
         let (notes, stamps) = (site.notes().await?, site.stamps(span).await?);
-        // An earlier call may have noted its install, and failed to hear of that.
-        if let Some(now) = &notes.plan
-            && now.note == (Plan { installed: now.note.installed, ..plan.note.clone() })
-        {
-            *plan = now.clone();
-        }
+        catch_up(plan, &notes);
         if !plan.note.is_intact(&notes, &stamps.ranges) || plan.note.may_lack_pieces(site.recoveries_of_pieces().await?)
         {
             return Err(site.passing("it has lost writes meanwhile, so run the command again"));
         }
-        if let Some(settings) = settings {
-            site.set_settings(settings, plan.version).await?;
-        }
+        let due_settings = match settings {
+            Some(settings) => site.write_ahead(plan, &site.settings().await?, settings).await?,
+            None => plan.note.due_settings,
+        };
         let seal = Seal { round: self.round, gives: Some(SourceState::Backup(mark)), unix_ms: Some(notes.now_unix_ms) };
         let sealed = Plan {
             seal: Some(seal),
+            due_settings,
+            staged_settings: None,
             round: self.round + 1,
             target_seen: Some(plan_point(&stamps)),
             ..plan.note.clone()
@@ -220,6 +235,10 @@ impl<T: Transport> Feed<T> {
         }
         self.round += 1;
         self.writer.install(span, Installing::UpTo(self.round - 1)).await?;
+        site.write_due(plan, true).await?;
+        if settings.is_some() {
+            site.drop_stored(&plan.note).await;
+        }
         site.note_installed(&plan.note).await
     }
 

@@ -50,13 +50,14 @@ impl Sites {
 
     /// The source has taken over from the target, later than the other way round.
     fn is_turned(&self) -> bool {
-        self.opposite().map(|plan| plan.generation) > self.own().map(|plan| plan.generation)
+        last_generation(&self.there, self.here.cluster) > last_generation(&self.here, self.there.cluster)
     }
 
     /// Whether the target has taken over from this source, and is to stay so.
     pub fn has_taken_over(&self, consent: Consent) -> bool {
         let is_undone = self.here.plan.as_ref().is_some_and(|plan| Some(plan.version) == consent.undoes);
-        self.own().is_some_and(|plan| plan.state == State::Promoted) && !self.is_turned() && !is_undone
+        let is_promoted = self.here.plan().is_some_and(|plan| plan.state == State::Promoted);
+        is_promoted && last_generation(&self.here, self.there.cluster).is_some() && !self.is_turned() && !is_undone
     }
 
     /// When the two were last equal, unless the target has followed since.
@@ -86,6 +87,12 @@ impl Sites {
     }
 }
 
+/// Of the site's last plan for that source. A later plan, such as a restore's, may have replaced it.
+fn last_generation(site: &Notes, source: Origin) -> Option<u64> {
+    let plan = site.plan()?;
+    [(plan.source, plan.generation)].into_iter().chain(plan.took_over).find(|it| it.0 == source).map(|it| it.1)
+}
+
 /// Gives the sites once the target follows this source, or has diverged from it. People know the source by its `name`.
 pub(crate) async fn join<T: Transport>(
     source: &Site<T>,
@@ -102,7 +109,7 @@ pub(crate) async fn join<T: Transport>(
             Some(State::Promoting) => {
                 return Err(Error::Unfit("the target's promotion has not ended; run --promote again"));
             }
-            Some(State::Promoted) if sites.has_taken_over(consent) => return Err(Error::Promoted),
+            Some(State::Promoted) | None if sites.has_taken_over(consent) => return Err(Error::Promoted),
             Some(State::Promoted) | None => {
                 let is_related = sites.own().or(sites.opposite()).is_some() || sites.here.earlier_source.is_some();
                 // With the two sites mixed up, the lock would stop the clients of the one that is in use.
@@ -113,7 +120,7 @@ pub(crate) async fn join<T: Transport>(
                     }
                     return Err(Error::Diverged(Divergence::Unrelated));
                 }
-                let later_than = sites.opposite().map_or(0, |plan| plan.generation);
+                let later_than = last_generation(&sites.there, sites.here.cluster).unwrap_or(0);
                 begin(target, &sites.here, sites.there.cluster, later_than, |plan| plan.base = sites.base())
                     .await
                     .map(drop)
@@ -150,14 +157,18 @@ pub(crate) async fn begin<T: Transport>(
     let generation = notes.parts.keys().map(|name| name.0).fold(generation.max(later_than), u64::max) + 1;
     let mut plan = Plan::new(source, generation, notes.now_unix_ms.max(round + 1), notes.eras);
     plan.follows_earlier_mirror = notes.earlier_source == Some(source);
-    plan.pieces_seen = notes.plan().and_then(|plan| plan.pieces_seen);
+    if let Some(old) = notes.plan() {
+        (plan.pieces_seen, plan.due_settings) = (old.pieces_seen, old.due_settings);
+        let has_taken_over = old.state == State::Promoted && old.source != Origin::Backups;
+        plan.took_over = has_taken_over.then_some((old.source, old.generation)).or(old.took_over);
+    }
     fill(&mut plan);
     let version = target.write_note(&Note::Plan(plan.clone().into()), notes.plan.as_ref().map(|it| it.version)).await?;
     Ok(Noted { note: plan, version, unix_ms: notes.now_unix_ms })
 }
 
 /// Locks the target, and leaves it with the rows of the plan's seal, and none that is staged: `recover` may have brought some back.
-pub(crate) async fn prepare<T: Transport>(target: &Site<T>, name: &str, plan: &Noted<Plan>) -> Result<()> {
+pub(crate) async fn prepare<T: Transport>(target: &Site<T>, name: &str, plan: &mut Noted<Plan>) -> Result<()> {
     if let Err(error) = target.lock(name, Some(plan.version)).await {
         if matches!(&error, Error::Refused { code, .. } if code == "overlaps_copy") {
             // The other began at the same time. This one must not look like a copy.
@@ -165,13 +176,20 @@ pub(crate) async fn prepare<T: Transport>(target: &Site<T>, name: &str, plan: &N
         }
         return Err(error);
     }
+    finish_seal(target, plan).await
+}
+
+/// Leaves the target with the rows and settings of the plan's seal, and with no staged row.
+pub(crate) async fn finish_seal<T: Transport>(target: &Site<T>, plan: &mut Noted<Plan>) -> Result<()> {
     let claim = Claim::Plan { generation: plan.note.generation, state: plan.note.state };
-    Writer::new(target.clone(), target.span(), claim).finish(plan.note.sealed()).await
+    target.write_due(plan, false).await?;
+    Writer::new(target.clone(), target.span(), claim).finish(plan.note.sealed()).await?;
+    target.write_due(plan, true).await
 }
 
 async fn prepare_mirror<T: Transport>((source, target): (&Site<T>, &Site<T>), name: &str, sites: &Sites) -> Result<()> {
     let (notes, mut plan) = (&sites.here, sites.here.plan.clone().expect("it is being joined"));
-    prepare(target, name, &plan).await?;
+    prepare(target, name, &mut plan).await?;
     let stamps = target.stamps(&target.span()).await?;
     let (state, gives) = match &plan.note.base {
         _ if plan.note.state == (State::Joining { overwrites: true }) => (State::Following, None),

@@ -11,7 +11,7 @@
 //! | No write takes effect once its writer has lost its place, however long it has stalled | `writer.rs` |
 //! | A sealed round has all of one cut, and nothing later | `rounds.rs`, `worker.rs` |
 //! | A part installs the last seal before it stages more | `worker.rs` |
-//! | The target's rules are no older than its rows | `rounds.rs` |
+//! | The target's rules and buckets are those of its rows | `settings.rs`, `rounds.rs` |
 //! | Nothing that may be a last copy goes unless an operator gives it up | `join.rs`, `rounds.rs`, `overwrite.rs` |
 //! | A site is never made a copy of its own copy | `join.rs` |
 
@@ -26,6 +26,7 @@ mod overwrite;
 mod process;
 mod promote;
 mod rounds;
+mod settings;
 mod site;
 mod transfer;
 mod transport;

@@ -270,6 +270,12 @@ impl<T: Transport> Mirror<T> {
         }
         let own = sites.own().ok_or(Error::Unfit("the target is no copy of this source"))?;
         let promotion = if !own.state.has_ended() {
+            // The mirror back would replace the only whole rules.
+            if source.settings().await?.lacks_unconfirmed {
+                return Err(Error::Unfit(
+                    "the source has been through `recover`; check its rules, and run `oncekv rule confirm` there first",
+                ));
+            }
             // So that the source takes no writes for as short a time as can be.
             self.run(Until::CaughtUp).await?;
             source.lock_for_switch(&self.options.target_name, &sites.there).await?;

@@ -121,7 +121,7 @@ fn by_key(entries: impl IntoIterator<Item = Entry>) -> BTreeMap<Key, Vec<Entry>>
     keys
 }
 
-/// What the target has removed of one key since the sites were equal. The source's range then had this stamp.
+/// What the target has removed of one key since the sites were equal. The source's range then had at most this stamp.
 fn removed<'a>(theirs: &'a [Entry], own: &[Entry], then: Stamp) -> Vec<(LossKind, &'a Entry)> {
     let id = |entry: &Entry| entry.row.as_ref().map(|row| row.first_version);
     let (ids, places) =
@@ -191,7 +191,7 @@ impl<T: Transport> Comparison<'_, T> {
                 let own =
                     by_key(Listing::of(self.target, self.own, rows_of(theirs.keys().cloned())).until(&Key::END).await?);
                 for (key, theirs) in &theirs {
-                    let then = since.map_or(Stamp(u64::MAX), |point| point.within(&Span::only(key))[0].1);
+                    let then = since.map_or(Stamp(u64::MAX), |point| point.upper_bound(key));
                     for (kind, entry) in removed(theirs, own.get(key).map_or(&[], Vec::as_slice), then) {
                         each(Loss { key: key.clone(), kind, row: entry.row.clone() });
                     }

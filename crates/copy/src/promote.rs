@@ -2,11 +2,11 @@
 
 use crate::{
     Error, Progress, Result, Site, Transport,
-    join::{begin, check_overlap},
+    join::{begin, check_overlap, finish_seal},
     site::plan_point,
     writer::{Claim, Writer},
 };
-use oncekv_api::copy::{Base, Change, Note, Noted, Notes, Origin, Plan, Seal, State};
+use oncekv_api::copy::{Base, Change, DueSettings, Note, Noted, Notes, Origin, Part, Plan, Seal, State};
 use oncekv_types::Installing;
 
 /// Rows that were staged so long after the last seal are not dropped unasked.
@@ -98,11 +98,18 @@ fn lag_seconds(plan: &Noted<Plan>) -> f64 {
 }
 
 fn has_much_staged(notes: &Notes) -> bool {
-    let sealed = notes.plan().map_or(0, Plan::sealed);
-    notes.planned_parts().flatten().any(|part| part.note.staged > sealed + MUCH_STAGED_MS)
+    let is_much = |part: &Noted<Part>| notes.plan().is_some_and(|plan| is_much_later(part.note.staged, plan));
+    notes.planned_parts().flatten().any(is_much)
+}
+
+pub(crate) fn is_much_later(round: u64, plan: &Plan) -> bool {
+    round > plan.sealed() + MUCH_STAGED_MS
 }
 
 fn seal_as_it_is(plan: &mut Plan) {
+    if let Some(id) = plan.staged_settings.take() {
+        (plan.due_settings, plan.settings_seen) = (Some(DueSettings { id, follows_rows: false }), None);
+    }
     plan.seal =
         Some(Seal { round: plan.round, gives: None, unix_ms: plan.seal.as_ref().and_then(|seal| seal.unix_ms) });
 }
@@ -118,8 +125,7 @@ async fn doubt_dates<T: Transport>(target: &Site<T>, notes: &Notes, plan: &Plan)
 }
 
 async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<Plan>) -> Result<()> {
-    let claim = Claim::Plan { generation: plan.note.generation, state: State::Promoting };
-    Writer::new(target.clone(), target.span(), claim).finish(plan.note.sealed()).await?;
+    finish_seal(target, &mut plan).await?;
     let stamps = target.stamps(&target.span()).await?;
     let is_intact = plan.note.is_intact(notes, &stamps.ranges);
     if !is_intact {
@@ -141,10 +147,13 @@ async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<P
             seal,
             base,
             pieces_seen: plan.pieces_seen,
+            took_over: plan.took_over,
             ..Plan::new(plan.source, plan.generation, plan.round, plan.eras)
         };
     };
-    target.revise(&mut plan, promoted).await
+    target.revise(&mut plan, promoted).await?;
+    target.drop_stored(&plan.note).await;
+    Ok(())
 }
 
 /// Installs all that is staged, and gives the number of keys. Until the next seal, the target has no state that its source has had.
@@ -155,9 +164,11 @@ pub async fn install_now<T: Transport>(target: &Site<T>) -> Result<u64> {
         let mut plan = plan.ok_or(Error::Unfit("the target has no copy of exactly this prefix"))?;
         let install = async {
             target.revise(&mut plan, seal_as_it_is).await?;
+            target.write_due(&mut plan, false).await?;
             let claim = Claim::Plan { generation: plan.note.generation, state: plan.note.state };
             let writer = Writer::new(target.clone(), target.span(), claim);
             let keys = writer.install(&writer.span, Installing::UpTo(plan.note.round)).await?;
+            target.write_due(&mut plan, true).await?;
             target.note_installed(&plan.note).await.map(|()| keys)
         };
         match install.await {

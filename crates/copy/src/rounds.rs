@@ -1,16 +1,20 @@
 //! Leads a mirror's rounds. Any process may, since each change of the plan is conditional on the one before.
 //!
 //! 1. It raises the round, and only then takes a cut of the source. So the cut is later than all that any part has staged.
-//! 2. It makes sure that the source has lost nothing since the last cut, and names the cut in the plan.
+//! 2. It makes sure that the source has lost nothing since the last cut, stages the settings that it had at the cut, and names both.
 //! 3. It waits for the parts.
-//! 4. It makes sure that the target has lost nothing. If all parts are whole, it copies the rules and buckets, and seals the round.
+//! 4. It makes sure that the target has lost nothing. If all parts are whole, it writes those settings, and seals the round.
 
 use crate::{
     Divergence, Error, Event, Result, Site, Transport, layout,
     mirror::Shared,
+    settings::content_digest,
     site::{json, plan_point},
 };
-use futures_util::{FutureExt, future::try_join3};
+use futures_util::{
+    FutureExt,
+    future::{join, try_join},
+};
 use oncekv_api::copy::{CopySettings, Noted, Notes, Origin, Part, Plan, RoundCut, Seal, SourceState, State};
 use oncekv_types::{Cursor, CutView, hash_bytes};
 use std::time::Duration;
@@ -29,7 +33,8 @@ pub(crate) struct Rounds {
 
 struct Round {
     plan: Noted<Plan>,
-    cut: Option<CutView>,
+    /// With the source's settings at that moment.
+    cut: Option<(CutView, CopySettings)>,
     /// By the target's clock, from before the cut.
     unix_ms: u64,
     budget: Duration,
@@ -39,6 +44,7 @@ struct Round {
 
 pub(crate) enum Step {
     Begin,
+    WriteSettings,
     Touch,
     End,
     /// Another process has changed the plan, or should.
@@ -54,6 +60,10 @@ impl Rounds {
     pub fn next_step<T: Transport>(&self, shared: &Shared<T>, notes: &Notes, leads: bool) -> Option<Step> {
         let (plan, now) = (notes.plan.as_ref()?, shared.now());
         let Some(round) = &self.open else {
+            // Parts install nothing until a round has looked at new eras.
+            if let Some(due) = plan.note.due_settings.filter(|_| plan.note.eras == notes.eras) {
+                return (leads && (!due.follows_rows || notes.are_rows_installed())).then_some(Step::WriteSettings);
+            }
             let is_due = self.began_at.is_none_or(|at| now >= at + shared.pace.round);
             return (leads && is_due && plan.note.state == State::Following).then_some(Step::Begin);
         };
@@ -73,8 +83,11 @@ impl Rounds {
     }
 
     pub async fn take_step<T: Transport>(&mut self, shared: &Shared<T>, notes: &Notes, step: Step) -> Result<()> {
+        if let (Step::WriteSettings, Some(plan)) = (&step, &notes.plan) {
+            return shared.target.write_due(&mut plan.clone(), true).await;
+        }
         let Some(mut round) = self.open.take() else { return self.begin(shared, notes).await };
-        let cursor = round.cut.as_ref().map(|cut| cut.cursor.clone());
+        let cursor = round.cut.as_ref().map(|(cut, _)| cut.cursor.clone());
         match (&step, &cursor) {
             (Step::Touch, Some(cursor)) => shared.source.touch_cut(cursor).await,
             (_, Some(cursor)) => shared.source.close_cut(cursor).await,
@@ -87,12 +100,12 @@ impl Rounds {
                 Ok(())
             }
             Step::End => self.end(shared, notes, round).await,
-            Step::Begin | Step::Abandon => Ok(()),
+            Step::Begin | Step::WriteSettings | Step::Abandon => Ok(()),
         }
     }
 
     pub async fn close<T: Transport>(&mut self, shared: &Shared<T>) {
-        if let Some(cut) = self.open.take().and_then(|round| round.cut) {
+        if let Some((cut, _)) = self.open.take().and_then(|round| round.cut) {
             shared.source.close_cut(&cut.cursor).await;
         }
     }
@@ -108,8 +121,10 @@ impl Rounds {
         target.revise(&mut plan, |plan| (plan.round, plan.cut) = (unix_ms.max(plan.round + 1), None)).await?;
         let (cut, budget) = (self.cut(shared).await, shared.pace.budget * (1 << self.doublings));
         let named = match &cut {
-            Ok(cut) => name_cut(shared, &mut plan, cut, budget).await,
-            Err(error) if error.may_pass() => target.revise(&mut plan, |plan| plan.cut = Some(RoundCut::Missing)).await,
+            Ok((cut, settings)) => name_cut(shared, &mut plan, cut, settings, budget).await,
+            Err(error) if error.may_pass() => {
+                name(target, &mut plan, shared.source.settings().await.ok().as_ref(), RoundCut::Missing, |_| {}).await
+            }
             Err(error) => Err(error.clone()),
         };
         let (problem, cut_at) = (cut.as_ref().err().cloned(), shared.now());
@@ -122,33 +137,37 @@ impl Rounds {
     }
 
     /// A source that is a copy has half of a batch while it installs a round. So its cut must fall between two installs.
-    async fn cut<T: Transport>(&mut self, shared: &Shared<T>) -> Result<CutView> {
+    /// It must fall between two changes of the settings as well.
+    async fn cut<T: Transport>(&mut self, shared: &Shared<T>) -> Result<(CutView, CopySettings)> {
         let (source, deadline) = (&shared.source, shared.now() + shared.pace.budget);
         // Those of a copy are seldom still the same after a round.
         if self.installed_seals.as_ref().is_none_or(|seals| seals.len() > 1) {
             self.installed_seals = source.installed_seals().await?;
         }
+        let mut settings = source.settings().await?;
         loop {
             let cut = match self.installed_seals {
                 Some(_) => Some(source.open_cut(&source.span()).await?),
                 None => shared.sleep(shared.pace.look).map(|()| None).await,
             };
-            let after = source.installed_seals().await;
+            let (seals, later) = join(source.installed_seals(), source.settings()).await;
             match cut {
-                Some(cut) if after.as_ref() == Ok(&self.installed_seals) => return Ok(cut),
+                Some(cut) if seals.as_ref() == Ok(&self.installed_seals) && later.as_ref() == Ok(&settings) => {
+                    return Ok((cut, settings));
+                }
                 Some(cut) => source.close_cut(&cut.cursor).await,
                 None => {}
             }
-            self.installed_seals = after?;
+            (self.installed_seals, settings) = (seals?, later?);
             if shared.now() >= deadline {
                 break;
             }
         }
-        Err(source.passing("it is a copy itself, and has not finished installing"))
+        Err(source.passing("its rules keep changing, or it is a copy itself and has not finished installing"))
     }
 
     async fn end<T: Transport>(&mut self, shared: &Shared<T>, notes: &Notes, round: Round) -> Result<()> {
-        let (Shared { source, target, .. }, Round { mut plan, cut, unix_ms, cut_at, budget, .. }) = (shared, round);
+        let (Shared { target, .. }, Round { mut plan, cut, unix_ms, cut_at, budget, .. }) = (shared, round);
         let (number, parts) = (plan.note.round, Vec::from_iter(notes.planned_parts().map(|it| it.map(|it| &it.note))));
         let is_whole = parts.iter().all(|part| part.is_some_and(|part| part.round == number && part.is_whole));
         if shared.now() < cut_at + budget {
@@ -156,9 +175,8 @@ impl Rounds {
         } else if !is_whole && parts.iter().flatten().all(|part| part.first_round <= number) {
             self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
         }
-        let Some(cut) = cut else { return Ok(()) };
-        let (stamps, own, wanted) =
-            try_join3(target.stamps(&target.span()), target.settings(), source.settings()).await?;
+        let Some((cut, wanted)) = cut else { return Ok(()) };
+        let (stamps, own) = try_join(target.stamps(&target.span()), target.settings()).await?;
         let mut checked = plan.note.clone();
         let is_intact = check_target(&mut checked, notes, &stamps, &own);
         if !is_intact {
@@ -172,22 +190,24 @@ impl Rounds {
         }
         let mut settings = (digest(&wanted), digest(&own));
         if plan.note.settings != Some(settings) {
-            // So the next round writes them too, if this write is late.
-            target.revise(&mut plan, |plan| plan.settings = None).await?;
-            match target.set_settings(&CopySettings { copy_of: None, switch_eras: None, ..wanted }, plan.version).await
-            {
+            checked.due_settings = match target.write_ahead(&mut plan, &own, &wanted).await {
                 Err(Error::Refused { code, .. }) if code == "not_a_copy" => return Err(Error::Overtaken),
                 result => result?,
-            }
+            };
             settings.1 = digest(&target.settings().await?);
         }
         let seal = Seal { round: number, gives: Some(SourceState::Cut(plan_point(&cut))), unix_ms: Some(unix_ms) };
         checked.installed_unix_ms = checked.seal.replace(seal).and_then(|last| last.unix_ms);
         (checked.settings, checked.base) = (Some(settings), None);
+        let has_stored = checked.staged_settings.take().is_some() || plan.note.due_settings.is_some();
         if let Some(starts) = layout::better_starts(&cut, &checked.starts) {
             (checked.generation, checked.starts) = (checked.generation + 1, starts);
         }
-        target.revise(&mut plan, |plan| *plan = checked).await
+        target.revise(&mut plan, |plan| *plan = checked).await?;
+        if has_stored {
+            target.drop_stored(&Plan { round: number + 1, ..plan.note }).await;
+        }
+        Ok(())
     }
 }
 
@@ -195,20 +215,39 @@ async fn name_cut<T: Transport>(
     shared: &Shared<T>,
     plan: &mut Noted<Plan>,
     cut: &CutView,
+    settings: &CopySettings,
     budget: Duration,
 ) -> Result<()> {
     if plan.note.source_seen.as_ref().is_some_and(|seen| !seen.precedes(&cut.ranges)) {
         shared.source.check_settled(cut)?;
         return shared.target.revise(plan, |plan| plan.state = State::Diverged(Divergence::SourceLostWrites)).await;
     }
-    let name = |plan: &mut Plan| {
-        plan.cut = Some(RoundCut::Open { cursor: cut.cursor.clone(), budget_ms: budget.as_millis() as u64 });
+    let open = RoundCut::Open { cursor: cut.cursor.clone(), budget_ms: budget.as_millis() as u64 };
+    let see = |plan: &mut Plan| {
         plan.source_seen = Some(plan_point(cut));
         if plan.starts.is_empty() {
             plan.starts = layout::better_starts(cut, &[]).expect("it needs some part");
         }
     };
-    shared.target.revise(plan, name).await
+    name(&shared.target, plan, Some(settings), open, see).await
+}
+
+/// Parts stage nothing of a round until this has staged its settings.
+async fn name<T: Transport>(
+    target: &Site<T>,
+    plan: &mut Noted<Plan>,
+    settings: Option<&CopySettings>,
+    cut: RoundCut,
+    see: impl FnOnce(&mut Plan),
+) -> Result<()> {
+    let mut named = Plan { cut: Some(cut), ..plan.note.clone() };
+    see(&mut named);
+    if let Some(settings) = settings.filter(|it| named.settings_seen != Some(content_digest(it))) {
+        target.drop_stored(&named).await;
+        named.staged_settings = Some(target.stage_settings(&named, settings).await?);
+        named.settings_seen = Some(content_digest(settings));
+    }
+    target.revise(plan, |plan| *plan = named).await
 }
 
 /// Says whether the target has all that the notes say, and is still locked. Otherwise the plan is made to allow for that.
@@ -218,6 +257,7 @@ fn check_target(plan: &mut Plan, notes: &Notes, stamps: &CutView, settings: &Cop
     if settings.copy_of.is_none() {
         // It may have been promoted, and have lost the note of that. So it is not locked again, and nothing is installed.
         (plan.state, plan.seal, plan.base) = (State::Diverged(Divergence::Unlocked), None, None);
+        (plan.due_settings, plan.staged_settings) = (None, None);
     } else if is_intact {
         return true;
     }
@@ -229,6 +269,7 @@ fn check_target(plan: &mut Plan, notes: &Notes, stamps: &CutView, settings: &Cop
 fn compare_anew(plan: &mut Plan) {
     plan.seal.iter_mut().for_each(|seal| (seal.gives, seal.unix_ms) = (None, None));
     (plan.generation, plan.cut, plan.installed_unix_ms) = (plan.generation + 1, None, None);
+    plan.settings_seen = None;
 }
 
 /// Has the sites compared if `recover` may have taken pieces of the target's large values. No round looks at those ranges, as

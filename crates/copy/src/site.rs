@@ -13,7 +13,7 @@ use oncekv_api::{
     ErrorBody,
     copy::{
         Change, CopySettings, LargeValue, Lock, Note, Noted, Notes, Origin, Pieces, Plan, Progress, Read, Records,
-        Recoveries, State, record_bytes, take_record,
+        Recoveries, State, StoredNotes, record_bytes, take_record,
     },
     encode_pairs,
 };
@@ -216,8 +216,11 @@ impl<T: Transport> Site<T> {
     }
 
     pub(crate) async fn notes(&self) -> Result<Notes> {
-        let mut body = self.fetch(self.request(Method::GET, "/v1/copy/notes", &[], Bytes::new())).await?;
-        Notes::decode(self.take(&mut body)?).map_err(|error| self.passing(error))
+        Notes::decode(self.stored_notes().await?).map_err(|error| self.passing(error))
+    }
+
+    pub(crate) async fn stored_notes(&self) -> Result<StoredNotes> {
+        self.take(&mut self.fetch(self.request(Method::GET, "/v1/copy/notes", &[], Bytes::new())).await?)
     }
 
     /// It fails with [`Error::Overtaken`] unless the note has that version, or with `None`, is absent.
@@ -275,7 +278,8 @@ impl<T: Transport> Site<T> {
 
     /// This and the next two take effect only while the plan has that version.
     pub(crate) async fn set_settings(&self, settings: &CopySettings, plan: Version) -> Result<()> {
-        self.change_table(Method::PUT, "/v1/copy/settings", json(settings), Some(plan)).await
+        let body = json(&CopySettings { copy_of: None, switch_eras: None, ..settings.clone() });
+        self.change_table(Method::PUT, "/v1/copy/settings", body, Some(plan)).await
     }
 
     /// Afterwards no client's write or expiry changes the prefix.

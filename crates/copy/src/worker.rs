@@ -8,6 +8,8 @@ use crate::{
     changes::Changes,
     listing::LazyCut,
     mirror::Shared,
+    promote::is_much_later,
+    settings::content_digest,
     transfer::Transfer,
     writer::{Claim, Writer},
 };
@@ -52,7 +54,7 @@ impl<T: Transport> Worker<T> {
     pub fn next_step(&self, plan: &Plan, part: &Part) -> Option<Step> {
         let (sealed, is_new) = (plan.sealed(), part.round < plan.round);
         if !part.has_installed(sealed) || (self.has_staged.load(Relaxed) && part.installed < sealed) {
-            return Some(Step::Install);
+            return plan.due_settings.is_none_or(|due| due.follows_rows).then_some(Step::Install);
         }
         match &plan.cut {
             _ if plan.state != State::Following || plan.round <= sealed => None,
@@ -112,6 +114,12 @@ impl<T: Transport> Worker<T> {
                 let error = shared.source.passing("it may have been through `recover`");
                 return self.pass(shared, plan, (part, version), Err(&error), None).await;
             }
+            // The next round stages them. They can't change while they can't be read.
+            let is_news = |settings| plan.settings_seen.is_some_and(|seen| seen != content_digest(&settings));
+            if shared.source.settings().await.is_ok_and(is_news) {
+                let error = shared.source.passing("its rules or buckets have just changed");
+                return self.pass(shared, plan, (part, version), Err(&error), None).await;
+            }
             part.first_round = shared.target.notes().await?.plan().ok_or(Error::Overtaken)?.round + 1;
             let version = self.save(&part, version).await?;
             self.pass(shared, plan, (part, Some(version)), Ok(&cut), None).await
@@ -124,12 +132,17 @@ impl<T: Transport> Worker<T> {
         &self,
         shared: &Shared<T>,
         plan: &Plan,
-        (mut part, version): (Part, Option<Version>),
+        (mut part, mut version): (Part, Option<Version>),
         cut: Result<&CutView, &Error>,
         budget: Option<Duration>,
     ) -> Result<()> {
         assert!(part.has_installed(plan.sealed()), "{part:?} would stage over the rows of round {}", plan.sealed());
-        (part.round, part.is_whole, part.installed) = (plan.round, false, plan.sealed());
+        part.installed = plan.sealed();
+        // A promotion must know of these rows even if the pass never ends.
+        if cut.is_ok() && is_much_later(plan.round, plan) && !is_much_later(part.staged, plan) {
+            version = Some(self.save(&Part { staged: plan.round, ..part.clone() }, version).await?);
+        }
+        (part.round, part.is_whole) = (plan.round, false);
         let result = match cut {
             Err(error) => Err(error.clone()),
             // The next round finds a forced recovery, which a part couldn't tell from a merge with its neighbour's range.

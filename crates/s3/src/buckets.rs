@@ -54,7 +54,7 @@ impl Call<'_> {
             self.refuse_in_copy(name, "").await?;
             // The deletion of an earlier bucket of this name may have been cut short.
             self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::Unavailable))?;
-            self.store.buckets.create(name, once.as_deref()).await
+            self.store.buckets.unless_in_copy(&self.store.access, name).create(name, once.as_deref()).await
         };
         match self
             .keeping_refusals(name, once.as_deref(), &[Code::BucketAlreadyOwnedByYou, Code::TooManyBuckets], create)
@@ -90,7 +90,8 @@ impl Call<'_> {
             Ok(self.store.list_objects_and_versions(&Caller::default(), &scan, &objects, 1).await?.entries.is_empty())
         };
         let pause = || async { self.store.align_lifecycle(name).await.map_err(|_| failed(Error::Unavailable)) };
-        if let Err(refusal) = self.store.buckets.delete(name, once, is_empty, pause).await {
+        let buckets = self.store.buckets.unless_in_copy(&self.store.access, name);
+        if let Err(refusal) = buckets.delete(name, once, is_empty, pause).await {
             if !is_passing(&refusal) && self.store.paused_buckets().contains(name) {
                 let _or_a_sweep_resumes_it = self.store.align_lifecycle(name).await;
             }
@@ -112,7 +113,8 @@ impl Call<'_> {
     pub async fn set_in_bucket(&self, name: &str, asked: String, set: impl Fn(&mut BucketRecord)) -> S3Result {
         let once = self.idempotency_key_for(|| asked)?;
         self.refuse_in_copy(name, "").await?;
-        let set = self.store.buckets.set(name, once.as_deref(), set);
+        let buckets = self.store.buckets.unless_in_copy(&self.store.access, name);
+        let set = buckets.set(name, once.as_deref(), set);
         self.keeping_refusals(name, once.as_deref(), &[Code::NoSuchBucket, Code::InvalidRequest], set).await
     }
 

@@ -207,6 +207,11 @@ impl Point {
         self.steps.iter().map(|(key, _)| key)
     }
 
+    /// No write of the key that it has seen has a greater stamp, even if it has been [fitted](Self::fitted).
+    pub fn upper_bound(&self, key: &Key) -> Stamp {
+        self.latest.unwrap_or_else(|| self.within(&Span::only(key))[0].1)
+    }
+
     /// The parts of the span, in order, each with its stamp.
     pub fn within(&self, span: &Span) -> Vec<(Span, Stamp)> {
         let (earlier, later) = self.steps.split_at(self.steps.partition_point(|(key, _)| *key <= span.start));
@@ -290,6 +295,16 @@ mod tests {
             skips: Skips::default(),
             history_horizon: None,
             fence: None,
+        }
+    }
+
+    #[test]
+    fn a_fitted_point_s_upper_bound_covers_the_stamps_that_it_has_lowered() {
+        let ranges = Vec::from_iter((0..100).map(|at| range(span(at, at + 1), 1 + at as u64, 0)));
+        let (exact, fitted) = (Point::exact(&ranges), Point::exact(&ranges).fitted_to(500));
+        assert!(ranges.iter().any(|it| fitted.within(&it.span)[0].1 < it.last));
+        for RangeStamps { span, last, .. } in &ranges {
+            assert!(exact.upper_bound(&span.start) == *last && fitted.upper_bound(&span.start) >= *last);
         }
     }
 

@@ -34,7 +34,7 @@ pub struct PrefixRules {
     /// It rises with each promotion.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub serial_offset: Option<NonZeroU64>,
-    /// Format 7. A promotion has set the `rule`, which the prefix inherited at its source. So a copy inherits it too.
+    /// Format 7. A promotion has set the `rule`, which the prefix inherited at its source. So it acts as a shorter prefix's would, and a copy inherits it too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_inherited: bool,
 }
@@ -327,8 +327,8 @@ impl Rules {
 
     /// A bucket's versioning is a rule too, so that of a shorter prefix takes none of its versions.
     fn history(&self, key: &Key) -> Option<History> {
-        let is_versioned = |rules: &PrefixRules| rules.bucket.as_ref().is_some_and(|it| it.versioning.is_some());
-        self.matching(key).find(|(_, rules)| rules.rule.is_some() || is_versioned(rules))?.1.rule?.history
+        let (_, rules) = self.matching(key).find(|(_, rules)| rules.rule.is_some() || rules.is_versioned())?;
+        rules.rule.filter(|_| !(rules.is_inherited && rules.is_versioned()))?.history
     }
 
     fn lifecycle<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Lifecycle> {
@@ -373,6 +373,10 @@ impl PrefixRules {
             && self.bucket.iter().flat_map(|bucket| &bucket.lifecycle).all(is_valid)
     }
 
+    pub fn is_versioned(&self) -> bool {
+        self.bucket.as_ref().is_some_and(|bucket| bucket.versioning.is_some())
+    }
+
     /// As an admin does.
     pub fn set_rule(&mut self, rule: Option<Rule>) {
         (self.rule, self.is_inherited) = (rule, false);
@@ -381,6 +385,9 @@ impl PrefixRules {
     /// Without what has a meaning only in this cluster.
     pub fn exported(mut self) -> Self {
         self.bucket.iter_mut().for_each(|bucket| bucket.is_paused = false);
+        if self.is_inherited && self.is_versioned() {
+            self.rule.iter_mut().flat_map(|rule| &mut rule.history).for_each(|history| history.for_s = None);
+        }
         Self { copy: None, serial_offset: None, ..self }
     }
 

@@ -22,6 +22,33 @@ pub enum Note {
     /// A process's id. It writes this again and again.
     #[n(2)]
     Heartbeat(#[n(0)] u64),
+    /// It lies apart from the plan's notes, where release 0.7.0 never meets it.
+    #[n(3)]
+    Settings(#[n(0)] SettingsChunk),
+}
+
+/// Part of the JSON of [`CopySettings`](super::CopySettings) that a plan names by this `id`.
+#[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
+pub struct SettingsChunk {
+    #[n(0)]
+    pub id: u64,
+    /// The plan's, when it was stored.
+    #[n(1)]
+    pub round: u64,
+    #[n(2)]
+    pub number: u32,
+    #[cbor(n(3), with = "format::bytes")]
+    pub bytes: Bytes,
+}
+
+/// The settings that belong to the last seal.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode, CborLen)]
+pub struct DueSettings {
+    #[n(0)]
+    pub id: u64,
+    /// They are written after the seal's rows are installed. Otherwise those wait for them.
+    #[n(1)]
+    pub follows_rows: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -80,6 +107,18 @@ pub struct Plan {
     /// Its large values have all their pieces, or are being checked, unless `recover` has been at those since.
     #[n(15)]
     pub pieces_seen: Option<Recoveries>,
+    /// While the target may have other settings than its seal's.
+    #[n(16)]
+    pub due_settings: Option<DueSettings>,
+    /// The id of those that suit both the installed and the staged rows, unless the present ones do.
+    #[n(17)]
+    pub staged_settings: Option<u64>,
+    /// A digest of the source's settings that those allow for.
+    #[n(18)]
+    pub settings_seen: Option<u64>,
+    /// The site from which the target last took over before this plan began, and the generation of that plan.
+    #[cbor(n(19), decode_with = "format::strict")]
+    pub took_over: Option<(Origin, u64)>,
 }
 
 /// What shows whether `recover` has been at the ranges that have the pieces of large values. They lie apart from any prefix.
@@ -236,6 +275,7 @@ impl Note {
             Self::Plan(_) => PLAN.into(),
             Self::Part(part) => format!("part/{:x}/{:x}", part.generation, part.number),
             Self::Heartbeat(process) => format!("process/{process:x}"),
+            Self::Settings(chunk) => format!("settings/{:x}/{:x}", chunk.id, chunk.number),
         }
     }
 }
@@ -340,6 +380,10 @@ impl Plan {
             follows_earlier_mirror: false,
             installed: 0,
             pieces_seen: None,
+            due_settings: None,
+            staged_settings: None,
+            settings_seen: None,
+            took_over: None,
         }
     }
 
@@ -393,6 +437,7 @@ impl Notes {
                     notes.parts.insert((part.generation, part.number), Noted { note: *part, version, unix_ms });
                 }
                 Note::Heartbeat(process) => notes.heartbeats.push(Noted { note: process, version, unix_ms }),
+                Note::Settings(_) => {}
             }
         }
         Ok(notes)
@@ -411,6 +456,10 @@ impl Notes {
 
     /// Whether readers see all of the last seal.
     pub fn is_installed(&self) -> bool {
+        self.are_rows_installed() && self.plan().is_none_or(|plan| plan.due_settings.is_none())
+    }
+
+    pub fn are_rows_installed(&self) -> bool {
         let sealed = self.plan().map_or(0, Plan::sealed);
         self.planned_parts().all(|part| part.is_some_and(|part| part.note.has_installed(sealed)))
     }
@@ -421,6 +470,7 @@ impl Notes {
         let is_installed = match plan.state {
             State::Promoting => false,
             State::Promoted => true,
+            _ if plan.due_settings.is_some() => false,
             _ if plan.source == Origin::Backups => plan.installed >= plan.sealed(),
             State::Joining { .. } => plan.seal.is_none(),
             State::Following | State::Diverged(_) => self.is_installed(),
@@ -431,8 +481,11 @@ impl Notes {
     /// `None` unless the prefix has been a mirror's target.
     pub fn progress(&self) -> Option<Progress> {
         let plan = self.plan().filter(|plan| plan.source != Origin::Backups)?;
-        let unix_ms =
-            if self.is_installed() { plan.seal.as_ref().and_then(|it| it.unix_ms) } else { plan.installed_unix_ms };
+        let unix_ms = if self.are_rows_installed() {
+            plan.seal.as_ref().and_then(|it| it.unix_ms)
+        } else {
+            plan.installed_unix_ms
+        };
         let is_comparing = |part: Option<&Part>| {
             let has_point = part.is_some_and(|part| part.since.is_some()) || plan.sealed_point().is_some();
             !has_point || part.is_some_and(|part| part.backlog.is_some())

@@ -14,6 +14,9 @@ pub struct CopySettings<Buckets = BTreeMap<String, serde_json::Value>> {
     /// Only in a request, from format 8: its source has no rules. So `inherited` is ignored, and this site's shorter prefixes go on counting.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub inherits_here: bool,
+    /// Only in an answer: the rules lack something that deletes, until `rule confirm`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_unconfirmed: bool,
     /// No rule or value has had a greater serial.
     pub serial_floor: u64,
     /// Those within it, and the one in which it lies if the access key covers that.

@@ -149,6 +149,9 @@ fn fill(
     if let Some(saved) = saved {
         settings::replace(job, &mut present, saved, has_serials, earlier.is_none());
         (registries.rules, registries.buckets) = (present.rules.len() as u64, saved.buckets.len() as u64);
+        if job.options.standby {
+            retrying_as("trying again", || Ok(wait(feed.stage_settings(&present))?))?;
+        }
     }
     let maker = Maker { rules: settings::in_force(site.prefix(), &present), has_serials };
     let restored = Restored::of(&job.chain, job.names.prefixes().expect("it has a site"));

@@ -5,6 +5,7 @@ mod divergence;
 mod drills;
 mod failures;
 mod rules;
+mod settings;
 mod switches;
 mod versions;
 

@@ -67,11 +67,16 @@ impl World {
                 assert!(self.command(site, &line, Fault::None).ok, "the promotion failed");
                 self.sites[site].observe();
             }
-            let site = &mut self.sites[site];
+            let (only_mirrors, site) = (self.only_mirrors(), &mut self.sites[site]);
             assert!(!site.copies.contains(&prefix), "it is still a copy");
             site.offers.check(&before, &site.contents);
-            let keys = |state: &Contents| state.select(&prefix, &prefix).timeless();
-            let is_whole = site.offers.states.iter().any(|it| it.0 == prefix && keys(&it.1) == keys(&site.contents));
+            let held = |state: &Contents| {
+                let mut state = state.within(&prefix).timeless();
+                // A restore may leave a site its own rules, and a promotion sets on the prefix what that inherits.
+                state.rules.retain(|name, _| only_mirrors && (prefix.is_empty() || *name != prefix));
+                state
+            };
+            let is_whole = site.offers.states.iter().any(|it| it.0 == prefix && held(&it.1) == held(&site.contents));
             assert!(is_whole, "the promotion gives a state that no source has had");
             site.offers.settle(&prefix, &site.contents);
         }

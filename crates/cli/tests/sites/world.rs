@@ -50,8 +50,17 @@ impl World {
         }
     }
 
+    /// The weights of restores and of mirrors.
+    fn kinds_of_copy(&self) -> (u32, u32) {
+        [(1, 0), (0, 1), (1, 0), (0, 1), (1, 0), (1, 1)][self.seed as usize % 6]
+    }
+
+    pub fn only_mirrors(&self) -> bool {
+        self.kinds_of_copy().0 == 0
+    }
+
     pub fn run(mut self, length: u64) {
-        let (restores, mirrors) = [(1, 0), (0, 1), (1, 0), (0, 1), (1, 0), (1, 1)][self.seed as usize % 6];
+        let (restores, mirrors) = self.kinds_of_copy();
         let (meddles, began) = (u32::from(!self.is_orderly), std::time::Instant::now());
         let steps: [(u32, Step); _] = [
             (40, |it| it.write(it.first)),

@@ -23,12 +23,22 @@ impl Api {
             let CopiedRules { within: mut rules, inherited, serial_floor } = rules;
             let mut inherited = inherited.unwrap_or_default();
             // `recover` may have brought back one that was removed or lengthened.
-            if are_unconfirmed {
-                rules.values_mut().chain([&mut inherited]).for_each(|rules| *rules = rules.clone().harmless());
+            let mut lacks_unconfirmed = false;
+            for rules in rules.values_mut().chain([&mut inherited]).filter(|_| are_unconfirmed) {
+                lacks_unconfirmed |= std::mem::replace(rules, rules.clone().harmless()) != *rules;
             }
             let buckets = self.buckets.export_for(&call.grant, &prefix).await?;
             let (copy_of, switch_eras) = lock.map_or((None, None), |lock| (Some(lock.source), lock.switch_eras));
-            Ok(CopySettings { rules, inherited, inherits_here: false, serial_floor, buckets, copy_of, switch_eras })
+            Ok(CopySettings {
+                rules,
+                inherited,
+                inherits_here: false,
+                lacks_unconfirmed,
+                serial_floor,
+                buckets,
+                copy_of,
+                switch_eras,
+            })
         };
         self.counted_json(&call, read).await
     }
@@ -37,6 +47,7 @@ impl Api {
         let (prefix, through) = self.admit_to_copy(&mut call).await?;
         let Lock { source, switch_eras } = self.read_json(&call, upload).await?;
         self.access.lock_copy(&*through, &call.grant, &prefix, &source, switch_eras).await?;
+        self.rewrite_buckets(through).await?;
         super::turns::end_turns(&call, &prefix).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
@@ -58,10 +69,15 @@ impl Api {
 
     pub(crate) async fn unlock_copy(&self, mut call: Call) -> Result<Reply, Failure> {
         let (prefix, through) = self.admit_to_copy(&mut call).await?;
-        let none = RawValue::from_string("{}".into()).expect("it is JSON");
-        self.buckets.import(through.clone(), &none).await?;
+        self.rewrite_buckets(through.clone()).await?;
         self.access.unlock_copy(&*through, &prefix).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
+    }
+
+    /// It changes no bucket, but fails the write of any change that has read the list.
+    async fn rewrite_buckets(&self, through: Arc<dyn Service>) -> Result<(), Failure> {
+        let none = RawValue::from_string("{}".into()).expect("it is JSON");
+        Ok(self.buckets.import(through, &none).await?)
     }
 
     /// Gives the prefix, and the store for as long as its plan is the one that the request names.

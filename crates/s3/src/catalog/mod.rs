@@ -13,7 +13,7 @@ use crate::{
     error::failed,
     policy::Policy,
 };
-use oncekv_access::{Records, Registry};
+use oncekv_access::{Access, Records, Registry};
 use oncekv_gate::Gate;
 use oncekv_service::Service;
 use oncekv_types::{LATEST_UNIX_MS, MAX_VALUE_BYTES, ReceiptOptions};
@@ -109,6 +109,11 @@ impl Catalog {
     /// The same list, which makes its changes through `writer`.
     pub fn through(&self, writer: Arc<dyn Service>) -> Self {
         Self { writer, ..self.clone() }
+    }
+
+    /// The same list, for a client's change of this bucket. None applies once a lock of its keys has been answered.
+    pub fn unless_in_copy(&self, access: &Access, name: &str) -> Self {
+        self.through(access.unless_in_copy(self.writer.clone(), &format!("{name}/")))
     }
 
     pub fn exported(&self) -> Arc<dyn oncekv_access::Exported> {

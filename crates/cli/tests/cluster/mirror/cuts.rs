@@ -193,11 +193,11 @@ fn neither_a_backup_nor_a_mirror_gets_a_cut_of_a_standby_that_has_installed_half
 
     save_all(100_001);
     let (node, state) = (standby.node(1), Mutex::new(0));
-    // The third note is the seal. The ranges then install it one at a time, until it is torn.
+    // The sixth note is the seal. The ranges then install it one at a time, until it is torn.
     relay.set(move |line| {
         let mut notes = state.lock().unwrap();
         *notes += usize::from(line.contains("PUT /v1/copy/notes"));
-        if *notes < 3 || !line.contains("POST /v1/copy/write") {
+        if *notes < 6 || !line.contains("POST /v1/copy/write") {
             return Verdict::Pass;
         }
         thread::sleep(Duration::from_millis(500));

@@ -194,7 +194,11 @@ fn an_expiry_that_recover_may_have_revived_is_copied_only_once_it_is_confirmed()
     let _survivor = lose_writes(&source, || {});
     mirror(&source, &target, "--once").text();
     assert!(rules(&target)["trash/"]["expire"].is_null());
+    mirror(&source, &target, "--switch").fails_with("rule confirm");
+    assert!(!is_locked(&source));
     source.run("rule confirm").text();
     mirror(&source, &target, "--once").text();
+    assert_eq!(rules(&target), rules(&source));
+    mirror(&source, &target, "--switch").text();
     assert_eq!(rules(&target), rules(&source));
 }

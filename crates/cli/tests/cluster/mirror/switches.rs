@@ -308,3 +308,20 @@ fn a_null_version_that_is_replaced_after_a_switch_goes_at_the_site_where_it_was_
     assert!(history.len() == 11 && !history.iter().any(|it| it.ends_with("=null")), "{history:?}");
     assert_equal(&west, &east);
 }
+
+#[test]
+fn an_old_mirror_leaves_a_site_alone_that_has_taken_over_and_been_restored_into() {
+    let [east, west] = sites();
+    put(&east, "a", "1");
+    mirror_each(&east, &west, &["--once", "--switch"]);
+    mirror(&west, &east, "--switch").text();
+    east.run("backup '' 1.tar").text();
+    remove(&east, "a");
+    mirror_each(&east, &west, &["--once", "--promote"]);
+    east.run(&format!("restore 1.tar --endpoint {}", west.endpoint())).text();
+    mirror(&east, &west, "--once").fails_with("has taken over");
+    assert!(!is_locked(&west));
+    mirror(&west, &east, "--once --overwrite --yes").text();
+    mirror(&west, &east, "--switch").text();
+    assert_equal(&east, &west);
+}

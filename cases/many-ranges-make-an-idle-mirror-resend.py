@@ -1,13 +1,11 @@
 """Two sites have over 160 ranges with bounds of 1,000 bytes, so their points are cut short, as with some thousands of
-ordinary ones. The target is promoted, and its clients delete keys. `--resume --overwrite` must list each delete. With
-`idle`, a mirror of sites that are equal must send nothing. `control` has short keys. It takes about 30 s.
+ordinary ones. A mirror of sites that are equal must send nothing. `control` has short keys. It takes about 30 s.
 """
 
 import json
 import sys
 import time
 
-from lib.cluster import kv
 from lib.harness import check, judge, wait_for
 from lib.two_sites import Site
 
@@ -26,11 +24,5 @@ def main():
         east.put(key, b"a note")
         time.sleep(0.01)
     east.must(*mirror)
-    if "idle" in sys.argv:
-        count = json.loads(east.must(*mirror).splitlines()[-1])["keys"]
-        return judge(count == 0, f"a mirror of equal sites sent {count} values again")
-    west.must("mirror", "", "--to", west.url, "--promote")
-    for key in notes:
-        west.ask("DELETE", kv(key))
-    count = east.tool(*mirror, "--resume", "--overwrite")[1].count('"only_at_target":"delete"')
-    return judge(count == len(notes), f"it listed {count} of the target's {len(notes)} deletes")
+    count = json.loads(east.must(*mirror).splitlines()[-1])["keys"]
+    return judge(count == 0, f"a mirror of equal sites sent {count} values again")

@@ -1,0 +1,175 @@
+//! A copy's rules and policies are those of its keys, wherever its command stops.
+
+use super::*;
+use crate::{copied_rules::bucket, http::exchange, locks};
+use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
+use serde_json::json;
+use std::{sync::mpsc, thread, time::Duration};
+
+const SETTINGS: &str = "PUT /v1/copy/settings";
+const WRITE: &str = "POST /v1/copy/write";
+
+/// Gives the status.
+fn set_public(node: Node, is_public: bool) -> u16 {
+    let (endpoint, hour) = (format!("http://127.0.0.1:{}", node.s3_port()), Duration::from_secs(3600));
+    let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, "docs", "us-east-1").unwrap();
+    let key = Credentials::new(Node::OPEN.0, Node::OPEN.1);
+    let (mut put, mut delete) = (bucket.create_bucket(&key), bucket.delete_bucket(&key));
+    [put.query_mut(), delete.query_mut()].into_iter().for_each(|query| query.insert("policy", ""));
+    let grant =
+        json!({ "Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::docs/*" });
+    let policy = json!({ "Version": "2012-10-17", "Statement": [grant] }).to_string();
+    let (method, url, body) =
+        if is_public { ("PUT", put.sign(hour), &*policy) } else { ("DELETE", delete.sign(hour), "") };
+    exchange(node.s3_port(), method, &url.as_str()[endpoint.len()..], &[], body.as_bytes()).status
+}
+
+fn is_public(site: &Cluster) -> bool {
+    !locks::settings_of(site.node(1), "")["buckets"]["docs"]["policy"].is_null()
+}
+
+fn unavailable() -> Verdict {
+    Verdict::Answer(503, json!({ "error": "unavailable", "message": "by the test" }))
+}
+
+/// The next such request waits until the sender is dropped, and then gets the verdict. The receiver hears when it has come.
+fn hold(relay: &Relay, words: &'static str, then: fn() -> Verdict) -> (mpsc::Receiver<()>, mpsc::Sender<()>) {
+    let ((tell, told), (release, released)) = (mpsc::channel(), mpsc::channel());
+    before_next(relay, words, move || (_ = tell.send(()), _ = released.recv(), then()).2);
+    (told, release)
+}
+
+fn with_contract(source: &Cluster) {
+    source.run("rule set tmp/ --expire 30d").text();
+    assert_eq!(bucket(source, "PUT"), 200);
+    put(source, "tmp/contract docs/salaries", "private");
+}
+
+/// No key of before is safe under the settings of afterwards.
+fn tidy_up(source: &Cluster) {
+    remove(source, "docs/salaries");
+    ["mv tmp/contract contract", "rule set tmp/ --expire 1d"].iter().for_each(|step| _ = source.run(step).text());
+    assert!(set_public(source.node(1), true) < 300);
+}
+
+fn promote(target: &Cluster, options: &str) -> Value {
+    mirror(target, target, &format!("--promote {options}")).json()
+}
+
+#[track_caller]
+fn assert_is_from_before(target: &Cluster, before: &Value) {
+    assert_eq!(promote(target, "")["is_whole"], true);
+    assert_eq!(values(target, ["tmp/contract", "docs/salaries"]), ["private"; 2]);
+    assert_eq!((&rules(target), is_public(target)), (before, false));
+}
+
+#[test]
+fn a_seal_has_no_rule_or_policy_that_was_set_while_its_rows_travelled() {
+    let [(from, source), (to, target)] = [(); 2].map(|()| Relay::with_cluster());
+    with_contract(&source);
+    let (before, running) = (rules(&source), follow(&source, &target));
+    let (told, release) = hold(&to, WRITE, || Verdict::Pass);
+    put(&source, "slow", "1");
+    until("the value is on its way", || told.try_recv().is_ok());
+    from.set(|line| if line.contains("POST /v1/copy/read") { unavailable() } else { Verdict::Pass });
+    tidy_up(&source);
+    drop(release);
+    until("it is installed", || values(&target, ["slow"]) == ["1"]);
+    drop(running);
+    assert_is_from_before(&target, &before);
+}
+
+#[test]
+fn a_promotion_takes_back_the_settings_of_a_mirror_or_a_restore_that_died_before_its_seal() {
+    for is_standby in [false, true] {
+        let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+        let copy = |number: usize| match is_standby {
+            true => {
+                source.run(&format!("backup '' {number}.tar {}", ["", "--since 0.tar"][number])).text();
+                format!("restore --standby {number}.tar --endpoint {}", target.endpoint())
+            }
+            false => line(&target, "--once"),
+        };
+        with_contract(&source);
+        let before = rules(&source);
+        source.run(&copy(0)).text();
+        tidy_up(&source);
+        let ((tell, told), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+        let wait = move || (_ = tell.send(()), _ = released.recv()).1;
+        before_next(&relay, SETTINGS, || Verdict::PauseAfter(1, Box::new(wait)));
+        let process = Running(source.command(&copy(1)).spawn().unwrap());
+        until("the settings are written", || told.try_recv().is_ok());
+        assert_eq!(rules(&target), rules(&source));
+        drop((process, release));
+        assert!(!is_public(&target), "the deleted object is public");
+        assert_is_from_before(&target, &before);
+    }
+}
+
+#[test]
+fn a_policy_follows_its_rows_even_if_only_a_promotion_finishes_their_seal() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    with_contract(&source);
+    mirror(&source, &target, "--once").text();
+    tidy_up(&source);
+    crate::restored_histories::at_each(
+        &relay,
+        SETTINGS,
+        |number| if number == 1 { Verdict::Pass } else { unavailable() },
+    );
+    let running = Running::start(&source, &target, "mirror.log");
+    until("the rows are installed", || values(&target, ["contract"]) == ["private"]);
+    drop(running);
+    relay.set(|_| Verdict::Pass);
+    assert_eq!(promote(&target, "")["is_whole"], true);
+    assert_equal(&source, &target);
+    assert!(is_public(&target));
+}
+
+#[test]
+fn rows_that_are_installed_with_no_seal_come_under_no_outdated_rule_or_policy() {
+    for is_first_copy in [false, true] {
+        let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+        with_contract(&source);
+        tidy_up(&source);
+        if !is_first_copy {
+            mirror(&source, &target, "--once").text();
+            assert!(is_public(&target));
+        }
+        source.run("rule set tmp/ --expire 90d").text();
+        assert!(set_public(source.node(1), false) < 300);
+        put(&source, "tmp/contract docs/salaries", "private");
+        let (told, release) = hold(&relay, SETTINGS, unavailable);
+        let running = Running::start(&source, &target, "mirror.log");
+        until("the rows have arrived", || told.try_recv().is_ok());
+        drop((running, release));
+        promote(&target, "--install-now");
+        assert_equal(&source, &target);
+        assert_eq!((bucket(&target, "HEAD"), is_public(&target)), (200, false));
+    }
+}
+
+#[test]
+fn a_promotion_asks_before_it_drops_the_rows_of_a_pass_that_never_ended() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    source.node(1).put("large", vec![7; 17 << 20]);
+    let (told, release) = hold(&relay, "PUT /v1/copy/value", unavailable);
+    let running = Running::start(&source, &target, "mirror.log");
+    until("the large value is on its way", || told.try_recv().is_ok());
+    drop((running, release));
+    mirror(&source, &target, "--promote").fails_with("--yes");
+}
+
+#[test]
+fn a_node_that_was_paused_while_a_bucket_was_locked_does_not_change_it() {
+    let site = Cluster::start("");
+    assert_eq!(bucket(&site, "PUT"), 200);
+    assert!(set_public(site.node(1), true) < 300);
+    kill_process(site.pid(3), Signal::STOP).unwrap();
+    until("it is locked", || locks::lock(site.node(1), "").status == 204);
+    let node = site.node(3);
+    let removal = thread::spawn(move || set_public(node, false));
+    thread::sleep(Duration::from_millis(200));
+    kill_process(site.pid(3), Signal::CONT).unwrap();
+    assert!(removal.join().unwrap() >= 400 && is_public(&site));
+}
