@@ -1,6 +1,6 @@
 //! The cluster's access keys: checking, creating, listing and revoking them.
 
-use crate::{Credentials, Grant, Records, Registry, Role, Secret, Token, browser, holder::Holder};
+use crate::{Credentials, Grant, REFRESH_INTERVAL, Records, Registry, Role, Secret, Token, browser, holder::Holder};
 use http::{HeaderMap, header};
 use oncekv_service::Service;
 use oncekv_types::{Error, Format, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
@@ -26,6 +26,9 @@ pub enum AccessError {
     /// 401.
     #[error("the access key is unknown, expired or revoked, or its secret is wrong")]
     BadCredentials,
+    /// 401.
+    #[error("the access key is held since `recover`, until the first admin key is used to run `oncekv rule confirm`")]
+    KeyHeld,
     /// 401.
     #[error("the token has expired")]
     TokenExpired,
@@ -103,6 +106,9 @@ pub struct KeyInfo {
     /// Up to an hour before the true time. Only a list has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_used_unix_ms: Option<u64>,
+    /// `recover` may have undone its revocation, so it does nothing until an admin has confirmed it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held: bool,
 }
 
 /// The secret itself is kept, because checking an S3 signature takes it.
@@ -112,7 +118,11 @@ pub(crate) struct Record {
     secret: Secret,
 }
 
-impl Record {}
+impl Record {
+    fn set_held(&mut self, is_held: bool) -> bool {
+        std::mem::replace(&mut self.info.held, is_held) != is_held
+    }
+}
 
 /// Cheap to clone. A node makes one, inside its runtime, and gives it to both APIs.
 #[derive(Clone)]
@@ -133,8 +143,8 @@ impl Access {
         Self {
             first: Arc::new(first),
             open_to_names: None,
-            keys: Registry::start(service.clone(), "access-keys"),
-            rules: Registry::start(service.clone(), RULES),
+            keys: Registry::start(service.clone(), "access-keys", Some(Record::set_held)),
+            rules: Registry::start(service.clone(), RULES, None),
             service,
             time_of_day: Arc::new(oncekv_runtime::time_of_day),
         }
@@ -200,6 +210,9 @@ impl Access {
             return Ok((self.first.secret.clone(), Grant::everything(id)));
         }
         let Record { info, secret } = self.keys.get(id).await?.ok_or(AccessError::BadCredentials)?;
+        if info.held {
+            return Err(AccessError::KeyHeld);
+        }
         let left_ms = info.expires_unix_ms.map(|ms| ms.saturating_sub(self.now_unix_ms()));
         let time_left = left_ms.map_or(Duration::MAX, Duration::from_millis);
         if time_left.is_zero() {
@@ -236,6 +249,7 @@ impl Access {
             created_unix_ms: Some(now_ms),
             expires_unix_ms: expires_in_seconds.map(|seconds| now_ms + 1000 * u64::from(seconds.get())),
             last_used_unix_ms: None,
+            held: false,
         };
         let record = Record { info: info.clone(), secret: credentials.secret.clone() };
         self.add_keys(caller, &[(info.id.clone(), record)].into()).await?;
@@ -277,6 +291,7 @@ impl Access {
             created_unix_ms: None,
             expires_unix_ms: None,
             last_used_unix_ms: None,
+            held: false,
         };
         let (stored, (uses, _)) = (self.keys.all().await?.into_values().map(|record| record.info), self.uses().await?);
         let with_use = |info: KeyInfo| KeyInfo { last_used_unix_ms: uses.get(&info.id).copied(), ..info };
@@ -303,6 +318,24 @@ impl Access {
         self.keys.settle().await?;
         crate::barrier::pass_all_ranges(&*self.service).await?;
         removed
+    }
+
+    /// Lets the keys that `recover` has held work again.
+    pub async fn release_keys(&self, caller: &Grant) -> Result<(), AccessError> {
+        caller.require(Role::Admin)?;
+        Ok(self.keys.release(&*caller.guard(&self.service), |_| true).await?)
+    }
+
+    /// For the key that has just recovered the system range. It was checked against a table that `recover` had not set back.
+    pub async fn release_own_key(&self, caller: &Grant) {
+        let release = async {
+            while caller.holder.is_some()
+                && self.keys.release(&*self.service, |id| *id == *caller.key_id).await.is_err()
+            {
+                tokio::time::sleep(REFRESH_INTERVAL / 4).await;
+            }
+        };
+        let _or_it_stays_held = tokio::time::timeout(5 * REFRESH_INTERVAL, release).await;
     }
 
     fn check(&self, spec: &KeySpec) -> Result<(), AccessError> {

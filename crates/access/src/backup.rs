@@ -15,6 +15,8 @@ pub trait Exported: Send + Sync {
     /// Adds none unless all are valid, and the result is within the registry's limits.
     fn import<'a>(&'a self, through: Arc<dyn Service>, records: &'a RawValue)
     -> BoxFuture<'a, Result<(), AccessError>>;
+    /// Ends the hold that `recover` has put on what the records grant.
+    fn release(&self, through: Arc<dyn Service>) -> BoxFuture<'_, Result<(), AccessError>>;
     /// For a copy: replaces all the records within its prefix. One in which the prefix lies is only added, if the caller covers it.
     fn replace<'a>(
         &'a self,

@@ -3,6 +3,9 @@
 //! The whole table is one value in the system range, so a change is one conditional write, and a refresh that finds
 //! nothing new reads no value. A record is served from the copy with no read at all, under a lease that each refresh
 //! renews. While the system range can't be reached, half of its [vouchers] can renew it.
+//!
+//! `recover` may take a table back to before a record's removal. So the first write to a table in a new era holds the records
+//! that grant access, and no node takes a copy from the system range before that write.
 
 use crate::{
     clock::Moment,
@@ -13,10 +16,11 @@ use crate::{
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
     Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, SERIAL, Space, Span, TableCopy,
-    Value, Voucher, Vouchers, Write, era, first_serial_of, timeouts::LEASE,
+    Value, Voucher, Vouchers, Write, era, first_serial_of, timeouts::LEASE, unconfirmed_access_key,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
+    borrow::Cow,
     collections::BTreeMap,
     sync::{
         Arc, Weak,
@@ -26,7 +30,7 @@ use std::{
 };
 use tokio::{
     sync::{Mutex, watch},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 /// A change reaches every node that can read the system range within this time, plus that of the read.
@@ -39,10 +43,15 @@ const VOUCHERS: &str = "vouchers";
 
 pub type Records<T> = BTreeMap<String, T>;
 
+/// Holds what a record grants, or releases that. It returns whether the record has changed.
+pub type SetHeld<T> = fn(&mut T, bool) -> bool;
+
 pub struct Registry<T> {
     service: Arc<dyn Service>,
     key: Key,
     id: NameHash,
+    /// `None` if the records grant no access.
+    set_held: Option<SetHeld<T>>,
     copy: LocalCopy<T>,
     /// What this node counts as. It says so whenever it is given a copy, since it may open again in a new epoch.
     voucher: watch::Sender<Option<Voucher>>,
@@ -60,11 +69,12 @@ struct Read {
 
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T> {
     /// Refreshes the copy in the background, on the current runtime, until it is dropped.
-    pub fn start(service: Arc<dyn Service>, name: &str) -> Arc<Self> {
+    pub fn start(service: Arc<dyn Service>, name: &str, set_held: Option<SetHeld<T>>) -> Arc<Self> {
         let registry = Arc::new(Self {
             service,
             key: Key::new(Space::System, name),
             id: NameHash::of(name),
+            set_held,
             copy: LocalCopy::new(),
             voucher: watch::Sender::new(None),
             reads_begun: AtomicU64::new(0),
@@ -225,6 +235,28 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         peers::settle(&*self.service, &table.raw).await
     }
 
+    /// Ends the hold that `recover` has put on such records.
+    pub async fn release(&self, through: &dyn Service, is_named: impl Fn(&str) -> bool) -> Result<(), Error> {
+        let Some(set_held) = self.set_held else { return Ok(()) };
+        let release = |records: &mut Records<T>| {
+            records.iter_mut().filter(|(name, _)| is_named(name)).fold(false, |any, (_, it)| set_held(it, false) | any)
+        };
+        if release(&mut self.all().await?) {
+            self.change(through, |records| Ok::<_, Error>(_ = release(records))).await?;
+            let _or_each_has_refreshed = timeout(REFRESH_INTERVAL * 3 / 2, self.settle()).await;
+        }
+        Ok(())
+    }
+
+    /// `Some` if `recover` has kept this table, and its records have yet to be held.
+    async fn hold_due(&self, table: &TableCopy) -> Result<Option<SetHeld<T>>, Error> {
+        if self.set_held.is_none() || table.version.is_none() || table.serial >= self.least_serial().await? {
+            return Ok(None);
+        }
+        let mark = self.service.call(Request::Get { key: unconfirmed_access_key(), value: false }).await?;
+        Ok(self.set_held.filter(|_| mark != Response::Absent))
+    }
+
     /// The table, with a greater serial than any change that `recover` has undone, whatever clock made that.
     async fn in_this_era(&self) -> Result<Arc<Table<T>>, Error> {
         loop {
@@ -356,6 +388,18 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     }
 
     async fn read(&self) -> Result<Arc<Table<T>>, Error> {
+        loop {
+            let table = self.read_as_stored().await?;
+            if self.hold_due(&table.raw).await?.is_none() {
+                return Ok(table);
+            }
+            let held = self.replacement(&table.raw, &table.records, table.raw.vouchers.clone()).await?;
+            // To the caller this is only a read.
+            is_stored(&*self.service, held).await.map_err(|_| Error::Unavailable)?;
+        }
+    }
+
+    async fn read_as_stored(&self) -> Result<Arc<Table<T>>, Error> {
         let get = |value| self.service.call(Request::Get { key: self.key.clone(), value });
         let head = self.describe(get(false).await?)?;
         // A copy that came through a node of release 0.2.0 has lost its vouchers.
@@ -390,7 +434,11 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         vouchers: Option<Vouchers>,
     ) -> Result<Write, Error> {
         let serial = serial_after(old.serial.max(self.least_serial().await?));
-        let value = Value::new(serde_json::to_vec(records).expect("records have text keys").into());
+        let mut records = Cow::Borrowed(records);
+        if let Some(set_held) = self.hold_due(old).await? {
+            records.to_mut().values_mut().for_each(|record| _ = set_held(record, true));
+        }
+        let value = Value::new(serde_json::to_vec(&records).expect("records have text keys").into());
         let vouchers = vouchers.map(|it| (VOUCHERS.into(), serde_json::to_string(&it).expect("they are only lists")));
         let attributes = [(SERIAL.into(), serial.to_string())].into_iter().chain(vouchers).collect();
         let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };

@@ -490,3 +490,55 @@ async fn a_token_s_writes_have_the_share_of_its_prefixes_whichever_key_made_it()
     let [ada, again, bob] = tenants.0.lock().unwrap()[..] else { panic!("a write was not passed on") };
     assert!(ada.is_some() && ada == again && ada != bob);
 }
+
+/// Leaves the system range as `recover` does, if the survivor has missed all changes of the keys since `kept` was read.
+async fn recover(cluster: &Cluster, kept: Answer, asks_for_confirmation: bool) {
+    let Ok(Response::Found { item, value: Some(value) }) = kept else { panic!("{kept:?}") };
+    let mark = (oncekv_types::unconfirmed_access_key(), Value::default(), Default::default());
+    let table = (Key::new(Space::System, "access-keys"), value, item.attributes);
+    for (key, value, attributes) in asks_for_confirmation.then_some(mark).into_iter().chain([table]) {
+        let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+        cluster.store.call(Request::Write(Write::new(key, put, Condition::default()))).await.unwrap();
+    }
+    cluster.store.begin_era();
+    sleep(2 * REFRESH_INTERVAL).await;
+}
+
+async fn stored_keys(cluster: &Cluster) -> Answer {
+    cluster.store.call(Request::Get { key: Key::new(Space::System, "access-keys"), value: true }).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_keys_that_a_recovery_has_kept_are_held_until_an_admin_releases_them() {
+    let cluster = Cluster::start().await;
+    let (revoked, kept) = (cluster.key(Role::Admin, "").await, cluster.key(Role::ReadWrite, "").await);
+    let own = cluster.key(Role::Admin, "").await;
+    let before = stored_keys(&cluster).await;
+    cluster.a.revoke_key(&cluster.admin, &revoked.id).await.unwrap();
+    let operator = cluster.a.authenticate(&bearer(&own)).await.unwrap();
+    recover(&cluster, before, true).await;
+    cluster.a.release_own_key(&operator).await;
+    let new = cluster.key(Role::ReadOnly, "").await;
+    for node in [&cluster.a, &cluster.b, &cluster.c] {
+        for held in [&revoked, &kept] {
+            assert_eq!(node.authenticate(&bearer(held)).await, Err(AccessError::KeyHeld));
+        }
+        for free in [&cluster.first, &own, &new] {
+            node.authenticate(&bearer(free)).await.unwrap();
+        }
+    }
+    assert_eq!(cluster.a.list_keys(&operator).await.unwrap().iter().filter(|key| key.held).count(), 2);
+
+    cluster.a.revoke_key(&operator, &revoked.id).await.unwrap();
+    cluster.a.release_keys(&operator).await.unwrap();
+    assert_eq!(cluster.b.authenticate(&bearer(&revoked)).await, Err(AccessError::BadCredentials));
+    cluster.b.authenticate(&bearer(&kept)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_holds_no_key_for_a_recovery_by_an_earlier_release() {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::ReadWrite, "").await;
+    recover(&cluster, stored_keys(&cluster).await, false).await;
+    cluster.b.authenticate(&bearer(&key)).await.unwrap();
+}

@@ -13,7 +13,7 @@ use oncekv_service::{ClusterStatus, NodeStatus, Request, Response};
 use oncekv_types::{
     Change, Condition, Error, ForgottenFolders, Format, Key, NodeInfo, PageSize, Scan, ScanEntry, Span, Value, Write,
     drain_key, forgotten_folders_key, forgotten_key, format, former_folder_of, former_folders, node_key,
-    recovered_rules_key, repair_paused_key, unconfirmed_rules_key, zone_repair_key,
+    recovered_rules_key, repair_paused_key, unconfirmed_access_key, unconfirmed_rules_key, zone_repair_key,
 };
 use serde_json::json;
 
@@ -45,9 +45,11 @@ impl Api {
     }
 
     pub(crate) async fn confirm_rules(&self, call: &Call) -> Result<Reply, Failure> {
-        tracing::info!("an admin is confirming the rules");
-        self.change_all(call, [recovered_rules_key(), unconfirmed_rules_key()].map(|key| (key, Change::Delete)).into())
-            .await
+        tracing::info!("an admin is confirming the rules, access keys and policies");
+        self.access.release_keys(&call.grant).await?;
+        self.buckets.release(call.service.clone()).await.map_err(|error| Failure::from(error).after_a_step())?;
+        let marks = [unconfirmed_access_key(), recovered_rules_key(), unconfirmed_rules_key()];
+        self.change_all(call, marks.map(|key| (key, Change::Delete)).into()).await.map_err(Failure::after_a_step)
     }
 
     pub(crate) async fn pause_repair(&self, call: &Call) -> Result<Reply, Failure> {
@@ -152,7 +154,12 @@ impl Api {
             _ => return Err(Failure::bad("bad_body", "this is no request for maintenance")),
         }
         call.caller().remark(format!("{request:?}").chars().take_while(char::is_ascii_alphabetic).collect());
-        Ok(body::json(&call.service.call(request).await?))
+        let holds_keys = matches!(&request, ForceRange { range, .. } if range.id == oncekv_types::RangeId::SYSTEM);
+        let response = call.service.call(request).await?;
+        if holds_keys {
+            self.access.release_own_key(&call.grant).await;
+        }
+        Ok(body::json(&response))
     }
 
     async fn full_status(&self) -> Result<ClusterStatus, Failure> {

@@ -114,7 +114,7 @@ impl From<AccessError> for Failure {
     fn from(error: AccessError) -> Self {
         use AccessError::*;
         let (status, code) = match error {
-            NoCredentials | BadCredentials | TokenExpired => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            NoCredentials | BadCredentials | KeyHeld | TokenExpired => (StatusCode::UNAUTHORIZED, "unauthorized"),
             NeedsRole(_) | NeedsAccessKey | NeedsAction(_) | OutsidePrefix | WebPage | UnknownHost => {
                 (StatusCode::FORBIDDEN, "forbidden")
             }

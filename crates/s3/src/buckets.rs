@@ -105,7 +105,7 @@ impl Call<'_> {
 
     pub async fn set_cors(&self, name: &str, rules: Vec<Rule>) -> S3Result {
         let asked = format!("cors {name} {}", serde_json::to_string(&rules).expect("they are only text"));
-        self.set_in_bucket(name, asked, |bucket| bucket.cors = rules[..].into()).await
+        self.set_in_bucket(name, asked, |bucket| (bucket.cors, bucket.is_cors_held) = (rules[..].into(), false)).await
     }
 
     /// `asked` tells the change from others.

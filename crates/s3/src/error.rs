@@ -62,7 +62,9 @@ pub fn failed(error: Error) -> S3Error {
 pub fn denied(error: AccessError) -> S3Error {
     match error {
         AccessError::Store(error) => failed(error),
-        AccessError::BadCredentials | AccessError::NoSuchKey => s3_error!(InvalidAccessKeyId, "{error}"),
+        AccessError::BadCredentials | AccessError::KeyHeld | AccessError::NoSuchKey => {
+            s3_error!(InvalidAccessKeyId, "{error}")
+        }
         AccessError::OverlapsCopy | AccessError::NotACopy | AccessError::BucketDiffers(_) => {
             s3_error!(InvalidBucketState, "{error}")
         }

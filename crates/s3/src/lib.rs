@@ -248,7 +248,9 @@ impl S3 {
             Some(name) if request.headers().contains_key(header::ORIGIN) => self.store.buckets.find(name).await?,
             name => name.and_then(|name| self.store.buckets.cached(name)),
         };
-        let Some(rules) = bucket.map(|bucket| bucket.cors).filter(|rules| !rules.is_empty()) else { return Ok(false) };
+        let Some(rules) = bucket.filter(|it| !it.cors.is_empty() && !it.is_cors_held).map(|it| it.cors) else {
+            return Ok(false);
+        };
         let permit = cors::permit(&rules, request.method(), request.headers());
         cors.extend([cors::vary()]);
         Ok(permit.map(|permit| cors.extend(permit)).is_some())

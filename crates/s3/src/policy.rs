@@ -147,7 +147,7 @@ impl Store {
     /// The object's key, if anyone may get it.
     pub async fn public_key(&self, path: &S3Path) -> S3Result<Option<String>> {
         let Some((bucket, name)) = path.as_object() else { return Ok(None) };
-        let policy = self.buckets.find(bucket).await?.and_then(|bucket| bucket.policy);
+        let policy = self.buckets.find(bucket).await?.filter(|it| !it.is_policy_held).and_then(|it| it.policy);
         Ok(Some(format!("{bucket}/{name}")).filter(|key| policy.is_some_and(|policy| policy.opens(key))))
     }
 }
@@ -171,7 +171,7 @@ impl Call<'_> {
         error::needs_format(&self.store.gate, Format::SEVENTH)?;
         let policy = std::sync::Arc::new(policy);
         self.set_in_bucket(&input.bucket, format!("policy {own} {}", policy.text), |it| {
-            it.policy = Some(policy.clone())
+            (it.policy, it.is_policy_held) = (Some(policy.clone()), false)
         })
         .await?;
         Ok(S3Response::with_status(PutBucketPolicyOutput {}, StatusCode::NO_CONTENT))
@@ -179,7 +179,10 @@ impl Call<'_> {
 
     pub async fn delete_bucket_policy(&self, input: DeleteBucketPolicyInput) -> Reply<DeleteBucketPolicyOutput> {
         self.grant.require_span(Role::Owner, &span(&input.bucket, "")).map_err(denied)?;
-        self.set_in_bucket(&input.bucket, format!("policy {}", input.bucket), |bucket| bucket.policy = None).await?;
+        self.set_in_bucket(&input.bucket, format!("policy {}", input.bucket), |it| {
+            (it.policy, it.is_policy_held) = (None, false)
+        })
+        .await?;
         Ok(S3Response::new(DeleteBucketPolicyOutput {}))
     }
 

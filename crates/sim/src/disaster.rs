@@ -10,7 +10,8 @@ use futures_util::FutureExt;
 use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
 use oncekv_service::Request;
 use oncekv_types::{
-    Change, Descriptor, Error, Key, NodeId, Space, Span, Write, recovered_rules_key, unconfirmed_rules_key,
+    Change, Descriptor, Error, Key, NodeId, Space, Span, Write, recovered_rules_key, unconfirmed_access_key,
+    unconfirmed_rules_key,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -245,7 +246,7 @@ impl Cluster {
 
     /// What `oncekv rule confirm` does.
     fn confirm_rules(&mut self) -> Result<(), String> {
-        for key in [recovered_rules_key(), unconfirmed_rules_key()] {
+        for key in [unconfirmed_access_key(), recovered_rules_key(), unconfirmed_rules_key()] {
             let (node, delete) = (self.any_node(), Write::new(key, Change::Delete, Default::default()));
             self.call(node, Request::Write(delete)).map_err(|error| format!("a confirmation got {error:?}"))?;
         }

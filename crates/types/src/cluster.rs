@@ -118,6 +118,12 @@ pub fn unconfirmed_rules_key() -> Key {
     Key::new(Space::System, "unconfirmed-rules")
 }
 
+/// While this key exists, whatever grants access in a table from an earlier era is held. `recover` makes it, since it may bring
+/// back an access key that was revoked, or a policy that was deleted.
+pub fn unconfirmed_access_key() -> Key {
+    Key::new(Space::System, "unconfirmed-access")
+}
+
 /// While this key exists, a range takes no user's write if it has noted a change of the rules that `recover` has undone.
 /// Its attribute [`SERIAL`](crate::SERIAL) is that of the rules which were kept.
 pub fn recovered_rules_key() -> Key {

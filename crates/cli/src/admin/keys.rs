@@ -94,6 +94,6 @@ fn row(key: &KeyInfo) -> [String; 7] {
     let date = |ms| humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(ms)).to_string();
     let [created, expires, used] =
         [key.created_unix_ms, key.expires_unix_ms, key.last_used_unix_ms].map(|ms| ms.map(date).unwrap_or_default());
-    let role = format!("{}{}", key.role, if key.bulk { ", bulk" } else { "" });
+    let role = format!("{}{}{}", key.role, if key.bulk { ", bulk" } else { "" }, if key.held { ", HELD" } else { "" });
     [key.id.clone(), role, printable(&key.prefix).into(), created, expires, used, printable(&key.name).into()]
 }

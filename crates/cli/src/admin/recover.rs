@@ -23,6 +23,8 @@ use serde_json::json;
 use std::collections::BTreeMap;
 
 const REQUESTS_AT_ONCE: usize = 512;
+const HELD_ACCESS: &str = "A revoked access key or a deleted policy may return. So access keys, and buckets' policies and CORS \
+    rules, are held until `oncekv rule confirm`: check them first. This command's key and the first admin key go on working.";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -126,6 +128,7 @@ impl Options {
                  key, as those of `oncekv put` do, for about six minutes. `oncekv status` shows that, and it ends unaided.",
             );
         }
+        plan.steps.iter().filter(|step| step.has_access_keys).for_each(|_| warn(HELD_ACCESS));
         let broken = broken_large_values(cluster).await;
         let recovered = counted(plan.steps.len() as u64, "range");
         cluster.report(
@@ -229,7 +232,7 @@ impl Plan {
                 .into(),
         );
         if self.steps.iter().any(|step| step.has_access_keys) {
-            lines.push("An access key that was revoked may work again. Check `oncekv key list` afterwards.".into());
+            lines.push(HELD_ACCESS.into());
             lines.push(
                 "Changes of rules, versioning and lifecycles may be undone. Check them afterwards: nothing expires by them \
                  until `oncekv rule confirm`, and a range whose rules were undone takes no writes."

@@ -36,7 +36,7 @@ pub enum Command {
         #[command(flatten)]
         keys: Keys,
     },
-    /// Let keys and versions expire by rules and lifecycles again, after `recover`. Check them first
+    /// Let rules, lifecycles, access keys, policies and CORS rules act again, after `recover`. Check them first
     Confirm,
     /// Let expiry catch up with the nodes' clocks, after a time in which all were down. Check the clocks first
     AcceptClocks {
@@ -86,7 +86,7 @@ impl Command {
             }
             Self::Confirm => {
                 cluster.call(Method::POST, "/v1/confirm-rules").await?;
-                cluster.report(json!({ "confirmed": true }), "Keys and versions expire by the rules")
+                cluster.report(json!({ "confirmed": true }), "The rules, access keys and policies are in force")
             }
             Self::Remove { keys } => {
                 let prefix = keys.prefix()?;

@@ -26,7 +26,7 @@ fn lose_two(cluster: &Cluster, options: &str) -> TcpListener {
 fn the_preview_says_that_a_revoked_key_may_return() {
     let cluster = Cluster::start("");
     lose_two(&cluster, "--timeout 1s");
-    assert!(cluster.run("recover --timeout 1s").text().contains("revoked may work again"));
+    assert!(cluster.run("recover --timeout 1s").text().contains("A revoked access key or a deleted policy may return"));
 }
 
 #[test]

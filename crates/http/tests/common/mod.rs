@@ -26,6 +26,10 @@ impl Exported for NoBuckets {
         unreachable!("no test here restores")
     }
 
+    fn release(&self, _: Arc<dyn Service>) -> BoxFuture<'_, Result<(), AccessError>> {
+        Box::pin(async { Ok(()) })
+    }
+
     fn replace<'a>(
         &'a self,
         _: &'a oncekv_access::Grant,

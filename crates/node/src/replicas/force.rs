@@ -19,7 +19,7 @@ use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
     AsOf, Attributes, BatchOutcome, BlindSpan, BlindSpans, Blob, Descriptor, Error, Format, Generation, Item, Key,
     LogIndex, Member, Outcome, Past, Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space, Span, Stamp,
-    Stamps, Term, Value, recovered_rules_key, unconfirmed_rules_key,
+    Stamps, Term, Value, recovered_rules_key, unconfirmed_access_key, unconfirmed_rules_key,
 };
 use oncekv_wire::{Merge, RangeState, RowKind};
 use rand::RngExt;
@@ -144,7 +144,7 @@ pub fn refound(
     Ok(id)
 }
 
-/// See `env/revived_rules.rs`.
+/// See `env/revived_rules.rs`, and [`unconfirmed_access_key`].
 fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf) -> Result<()> {
     let rules = env.store.view().item(&Key::new(Space::System, RULES))?;
     let serial = rules.iter().flat_map(|rules| rules.item.attributes.get(SERIAL));
@@ -152,8 +152,10 @@ fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf
     // What an earlier recovery has undone stays so until it is confirmed. Release 0.5.0 puts no era into a serial.
     let is_first = env.store.view().item(&recovered_rules_key())?.is_none();
     let recovered = is_first.then(recovered_rules_key);
-    if env.store.view().item(&unconfirmed_rules_key())?.is_none() {
-        for key in recovered.into_iter().chain(rules.map(|_| unconfirmed_rules_key())) {
+    let has_asked = env.store.view().item(&unconfirmed_rules_key())?.is_some();
+    let of_rules = recovered.into_iter().chain(rules.map(|_| unconfirmed_rules_key())).filter(|_| !has_asked);
+    for key in of_rules.chain([unconfirmed_access_key()]) {
+        if env.store.view().item(&key)?.is_none() {
             let (fingerprint, modified_unix_ms) = (Value::new(Default::default()).fingerprint(), env.today_unix_ms());
             let (version, attributes, (form, tail, stamped, versioning)) =
                 (env.unique(), attributes.clone(), Default::default());

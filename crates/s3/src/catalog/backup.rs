@@ -47,6 +47,10 @@ impl Exported for Catalog {
         Box::pin(async { self.through(through).edit(None, |present| add_parsed(present, self.parse(records)?)).await })
     }
 
+    fn release(&self, through: Arc<dyn Service>) -> BoxFuture<'_, Result<(), AccessError>> {
+        Box::pin(async move { Ok(self.registry.release(&*through, |_| true).await?) })
+    }
+
     fn replace<'a>(
         &'a self,
         caller: &'a Grant,
@@ -116,7 +120,7 @@ fn for_copy(buckets: Records<BucketRecord>, caller: &Grant, prefix: &str) -> Rec
     let copied = |(name, record): (String, BucketRecord)| match format!("{name}/") {
         keys if keys.starts_with(prefix) => Some((name, record.unmarked())),
         keys if prefix.starts_with(&keys) && keys.starts_with(&caller.prefix) => {
-            Some((name, BucketRecord { policy: None, ..record.unmarked() }))
+            Some((name, BucketRecord { policy: None, is_policy_held: false, ..record.unmarked() }))
         }
         _ => None,
     };

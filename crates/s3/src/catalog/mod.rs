@@ -35,6 +35,12 @@ pub struct BucketRecord {
     /// Format 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub policy: Option<Arc<Policy>>,
+    /// `recover` may have brought them back, so they allow nothing until they are confirmed or set again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cors_held: bool,
+    /// The same for the policy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_policy_held: bool,
     /// Format 5. Until it has had versioning or a lifecycle, its requests need no look at the cluster's rules.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rules: bool,
@@ -50,6 +56,12 @@ impl BucketRecord {
 
     pub fn is_being_deleted(&self) -> bool {
         self.mark.is_some()
+    }
+
+    fn set_held(&mut self, is_held: bool) -> bool {
+        let before = (self.is_cors_held, self.is_policy_held);
+        (self.is_cors_held, self.is_policy_held) = (is_held && !self.cors.is_empty(), is_held && self.policy.is_some());
+        before != (self.is_cors_held, self.is_policy_held)
     }
 
     fn unmarked(self) -> Self {
@@ -102,7 +114,7 @@ pub struct Catalog {
 
 impl Catalog {
     pub fn start(service: Arc<dyn Service>, gate: Arc<Gate>) -> Self {
-        let registry = Registry::start(service.clone(), "s3-buckets");
+        let registry = Registry::start(service.clone(), "s3-buckets", Some(BucketRecord::set_held));
         Self { registry, writer: service, gate, parsing: Arc::default() }
     }
 

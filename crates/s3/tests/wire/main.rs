@@ -11,6 +11,7 @@ mod meanings;
 mod memory;
 mod outlooks;
 mod receipts;
+mod recovery;
 mod refusals;
 mod retries;
 mod shared_ids;
