@@ -1,6 +1,6 @@
 # A leader that knew only two clocks dated a value by the fast one
 
-**Open.** Found by seed 9006208 of `7b4e4217`, `expired late`. Nothing was lost, and the lost flashes of that run played no part.
+**Found by** seed 9006208 of `7b4e4217`, `expired late`. Nothing was lost, and the lost flashes of that run played no part.
 
 | Time | Event |
 |---|---|
@@ -12,8 +12,9 @@
 **Cause.** `TimeOfDay::late_unix_ms` takes the later of two clocks that disagree, for a value's own expiry and for the dates in a range that has rules. That is [deliberate](expiry-from-a-slow-clock.md):
 the leader's own clock may be the slow one, and an early date would delete the value early. So one fast clock is enough, if a leader has not read the third since its start. The check excuses only several wrong clocks.
 
-**Why it stays.** The earlier clock loses data in the other history. The calendar might break the tie where it has been kept through the restart, but it lags after an outage. That was not tried.
+**Fix.** Either clock is wrong in one of the two histories, so the leader takes neither. While half of its clocks are over 30 s from the others, it refuses with 503 each write from whose date an expiry counts.
+The calendar breaks the tie in one direction only. It is never ahead of most clocks, so a clock that is behind it is wrong. But it lags after an outage, so it says nothing against a later clock.
 
-**What to do.** Set the clock right, and delete such values. They expire late by as much as the clock was fast.
+**Cost.** Such writes get 503 while one of three nodes is down and another's clock is fast, or slow since an outage of all.
 
-**Test.** None but the seed. `nothing_expires_early_for_having_been_written_while_one_of_two_clocks_was_slow` holds the other side.
+**Test.** `a_leader_that_knows_only_its_own_clock_and_a_fast_one_dates_nothing_that_expires`. `nothing_expires_early_for_having_been_written_while_one_of_two_clocks_was_slow` holds the other side.

@@ -3,7 +3,7 @@
 use crate::{Credentials, Grant, REFRESH_INTERVAL, Records, Registry, Role, Secret, Token, browser, holder::Holder};
 use http::{HeaderMap, header};
 use oncekv_service::Service;
-use oncekv_types::{Error, Format, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
+use oncekv_types::{Clocks, Error, Format, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
@@ -12,11 +12,13 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::Duration,
 };
 
 pub const MAX_ACCESS_KEYS: usize = 1000;
 const MAX_NAME_BYTES: usize = 128;
+const CLOCK_WAIT: Duration = Duration::from_secs(1);
+const CLOCK_LOOKS: u32 = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AccessError {
@@ -134,7 +136,7 @@ pub struct Access {
     pub(crate) keys: Arc<Registry<Record>>,
     pub(crate) rules: Arc<Registry<PrefixRules>>,
     pub(crate) service: Arc<dyn Service>,
-    time_of_day: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    clocks: Arc<dyn Fn() -> Clocks + Send + Sync>,
 }
 
 impl Access {
@@ -146,7 +148,7 @@ impl Access {
             keys: Registry::start(service.clone(), "access-keys", Some(Record::set_held)),
             rules: Registry::start(service.clone(), RULES, None),
             service,
-            time_of_day: Arc::new(oncekv_runtime::time_of_day),
+            clocks: Arc::new(|| Clocks::agreeing_on(oncekv_runtime::unix_time().as_millis() as u64)),
         }
     }
 
@@ -156,12 +158,31 @@ impl Access {
     }
 
     /// With the cluster's time, one node's wrong clock ends no key early, and lets none go on.
-    pub fn with_clock(self, time_of_day: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
-        Self { time_of_day: Arc::new(time_of_day), ..self }
+    pub fn with_clock(self, clocks: impl Fn() -> Clocks + Send + Sync + 'static) -> Self {
+        Self { clocks: Arc::new(clocks), ..self }
     }
 
+    /// For a date by which nothing expires.
     pub(crate) fn now_unix_ms(&self) -> u64 {
-        (self.time_of_day)().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+        (self.clocks)().unix_ms
+    }
+
+    /// Just after a start, it waits a moment for the node to read another clock.
+    pub async fn clocks(&self) -> Clocks {
+        for _ in 0..CLOCK_LOOKS {
+            match (self.clocks)() {
+                Clocks { doubt_ms: None, .. } => Box::pin(tokio::time::sleep(CLOCK_WAIT / CLOCK_LOOKS)).await,
+                clocks => return clocks,
+            }
+        }
+        (self.clocks)()
+    }
+
+    /// `None` if it has expired.
+    pub(crate) async fn time_left(&self, expires_unix_ms: u64) -> Result<Option<Duration>, Error> {
+        let clocks = self.clocks().await;
+        let [_, latest_unix_ms] = clocks.bounds_unix_ms()?;
+        Ok((!clocks.have_reached(expires_unix_ms)?).then(|| Duration::from_millis(expires_unix_ms - latest_unix_ms)))
     }
 
     pub fn is_open(&self) -> bool {
@@ -213,11 +234,10 @@ impl Access {
         if info.held {
             return Err(AccessError::KeyHeld);
         }
-        let left_ms = info.expires_unix_ms.map(|ms| ms.saturating_sub(self.now_unix_ms()));
-        let time_left = left_ms.map_or(Duration::MAX, Duration::from_millis);
-        if time_left.is_zero() {
-            return Err(AccessError::BadCredentials);
-        }
+        let time_left = match info.expires_unix_ms {
+            Some(unix_ms) => self.time_left(unix_ms).await?.ok_or(AccessError::BadCredentials)?,
+            None => Duration::MAX,
+        };
         let holder = Some(Holder { key: NameHash::of(id), keys: self.keys.clone() });
         Ok((
             secret,
@@ -238,8 +258,9 @@ impl Access {
         caller.require(Role::Admin)?;
         self.check(&spec)?;
         let credentials = Credentials::generate();
-        let now_ms = self.now_unix_ms();
         let KeySpec { name, role, prefix, bulk, expires_in_seconds } = spec;
+        let clocks = self.clocks().await;
+        let now_ms = if expires_in_seconds.is_some() { clocks.agreed_unix_ms()? } else { clocks.unix_ms };
         let info = KeyInfo {
             id: credentials.id.clone(),
             name,
@@ -259,13 +280,16 @@ impl Access {
 
     /// Every key is stored through here. One whose id is there already stays as it is. Expired keys make room, the oldest first.
     pub(crate) async fn add_keys(&self, caller: &Grant, keys: &Records<Record>) -> Result<(), AccessError> {
-        let now_unix_ms = self.now_unix_ms();
+        let clocks = self.clocks().await;
         let add = |present: &mut Records<Record>| {
             for (id, record) in keys {
                 present.entry(id.clone()).or_insert_with(|| record.clone());
             }
             let expired = present.iter().filter(|(id, _)| !keys.contains_key(*id)).filter_map(|(id, record)| {
-                Some((record.info.expires_unix_ms.filter(|&unix_ms| unix_ms <= now_unix_ms)?, id.clone()))
+                Some((
+                    record.info.expires_unix_ms.filter(|&unix_ms| clocks.have_reached(unix_ms) == Ok(true))?,
+                    id.clone(),
+                ))
             });
             for (_, id) in BTreeSet::from_iter(expired).into_iter().take(present.len().saturating_sub(MAX_ACCESS_KEYS))
             {

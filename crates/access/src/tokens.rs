@@ -62,7 +62,7 @@ impl Token {
     }
 
     /// A key's holder can make any claims without us, so each use is held to the key again.
-    fn narrow(self, key: Grant, now_unix_ms: u64) -> Result<Grant, AccessError> {
+    fn narrow(self, key: Grant, time_left: Duration) -> Result<Grant, AccessError> {
         if !(1..=MAX_PREFIXES).contains(&self.prefixes.len()) || self.prefixes.iter().any(|it| it.len() > MAX_KEY_BYTES)
         {
             return Err(AccessError::Invalid("a token has 1 to 16 prefixes, of up to 1,024 bytes each"));
@@ -73,7 +73,7 @@ impl Token {
             None => return Err(AccessError::Invalid("a token's actions are `read`, `write` or both")),
         };
         self.prefixes.iter().try_for_each(|it| key.require_span(role, &Span::prefix(Key::new(Space::User, it))))?;
-        let time_left = key.time_left.min(Duration::from_millis(self.expires_unix_ms.saturating_sub(now_unix_ms)));
+        let time_left = key.time_left.min(time_left);
         Ok(Grant { role, prefix: self.prefixes[0].clone(), time_left, token: Some(self.into()), ..key })
     }
 }
@@ -101,11 +101,12 @@ impl Access {
         }
         prefixes.sort();
         prefixes.dedup_by(|longer, shorter| longer.starts_with(&**shorter));
-        let ((key_secret, key), now_unix_ms) = (self.look_up(&caller.key_id).await?, self.now_unix_ms());
+        let ((key_secret, key), now_unix_ms) =
+            (self.look_up(&caller.key_id).await?, self.clocks().await.agreed_unix_ms()?);
         let id = Credentials::generate().id.replacen("OK", ID_START, 1);
         let token =
             Token { id, prefixes, actions, expires_unix_ms: now_unix_ms + life.min(key.time_left).as_millis() as u64 };
-        token.clone().narrow(key, now_unix_ms)?;
+        token.clone().narrow(key, life)?;
         let claims = URL_SAFE_NO_PAD.encode(serde_json::to_vec(&token).expect("it is only text and numbers"));
         let session_token = format!("{}.{claims}", caller.key_id);
         if session_token.len() > MAX_SESSION_TOKEN_BYTES {
@@ -124,12 +125,10 @@ impl Access {
         let parse =
             |(key_id, claims)| Some((key_id, serde_json::from_slice(&URL_SAFE_NO_PAD.decode(claims).ok()?).ok()?));
         let (key_id, token): (_, Token) = parts.and_then(parse).ok_or(AccessError::BadCredentials)?;
-        let ((key_secret, key), now_unix_ms) = (self.look_up(key_id).await?, self.now_unix_ms());
-        if token.expires_unix_ms <= now_unix_ms {
-            return Err(AccessError::TokenExpired);
-        }
+        let (key_secret, key) = self.look_up(key_id).await?;
+        let time_left = self.time_left(token.expires_unix_ms).await?.ok_or(AccessError::TokenExpired)?;
         let is_meant = Token::is_id(&token.id) && id.is_none_or(|id| id == token.id);
-        Ok(match token.narrow(key, now_unix_ms) {
+        Ok(match token.narrow(key, time_left) {
             Ok(grant) if is_meant => (secret_of(session_token, &key_secret), grant),
             // It fails as a wrong secret does. A refusal of its own would tell a stranger how far the key reaches.
             _ => (Credentials::generate().secret, nothing()),

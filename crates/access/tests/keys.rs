@@ -4,7 +4,7 @@ use http::{HeaderMap, HeaderName};
 use oncekv_access::{Access, AccessError, Credentials, Grant, KeySpec, MAX_ACCESS_KEYS, REFRESH_INTERVAL, Role};
 use oncekv_service::{Answer, Request, Response, Service};
 use oncekv_sim::Embedded;
-use oncekv_types::{Change, Condition, Epoch, Error, Key, NodeId, Space, Span, Value, Voucher, Write};
+use oncekv_types::{Change, Clocks, Condition, Epoch, Error, Key, NodeId, Space, Span, Value, Voucher, Write};
 use std::{
     num::NonZeroU32,
     pin::Pin,
@@ -12,7 +12,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 use tokio::{task::JoinSet, time::sleep};
 
@@ -444,7 +444,7 @@ async fn a_full_table_gives_up_the_keys_that_expired_first_and_no_live_one() {
     let (first, seconds) = (Credentials::generate(), Arc::new(AtomicU64::new(0)));
     let clock = seconds.clone();
     let access = Access::required(Embedded::new(), first.clone())
-        .with_clock(move || UNIX_EPOCH + Duration::from_secs(clock.load(Ordering::Relaxed)));
+        .with_clock(move || Clocks::agreeing_on(1000 * clock.load(Ordering::Relaxed)));
     let admin = access.authenticate(&bearer(&first)).await.unwrap();
     let create = async |life_s| {
         let spec = KeySpec { expires_in_seconds: NonZeroU32::new(life_s), ..spec(Role::ReadOnly, "") };
@@ -541,4 +541,42 @@ async fn an_upgrade_holds_no_key_for_a_recovery_by_an_earlier_release() {
     let key = cluster.key(Role::ReadWrite, "").await;
     recover(&cluster, stored_keys(&cluster).await, false).await;
     cluster.b.authenticate(&bearer(&key)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_what_depends_on_which_clock_is_right_is_refused_while_they_disagree() {
+    const HOUR_MS: u64 = 3_600_000;
+    let (first, clocks) = (Credentials::generate(), tokio::sync::watch::Sender::new(Clocks::agreeing_on(HOUR_MS)));
+    let shown = clocks.subscribe();
+    let access = Access::required(Embedded::new(), first.clone()).with_clock(move || *shown.borrow());
+    let admin = access.authenticate(&bearer(&first)).await.unwrap();
+    let key = async |hours: u32| {
+        let spec = KeySpec { expires_in_seconds: NonZeroU32::new(3600 * hours), ..spec(Role::ReadOnly, "") };
+        access.create_key(&admin, spec).await.map(|(_, key)| key.expose_token())
+    };
+    let token = async |hours| {
+        let actions = [oncekv_access::Action::Read].into();
+        let issued = access.issue_token(&admin, vec![String::new()], actions, Duration::from_hours(hours)).await;
+        issued.map(|it| it.expose_bearer_token())
+    };
+    let made = [key(0).await, key(1).await, key(3).await, key(9).await, token(1).await, token(3).await, token(9).await];
+    let check = async |number: usize| access.check_bearer_token(made[number].as_ref().unwrap()).await.err();
+    let unsure = || Some(AccessError::Store(Error::Unavailable));
+
+    // Two hours have passed, or four.
+    clocks.send_replace(Clocks { unix_ms: 3 * HOUR_MS, doubt_ms: Some([0, 2 * HOUR_MS as i64]) });
+    let (bad, expired) = (Some(AccessError::BadCredentials), Some(AccessError::TokenExpired));
+    for (number, refusal) in [None, bad, unsure(), None, expired, unsure(), None].into_iter().enumerate() {
+        assert_eq!(check(number).await, refusal, "number {number}");
+    }
+    assert_eq!([key(0).await.err(), key(1).await.err(), token(1).await.err()], [None, unsure(), unsure()]);
+
+    // The node has just started with a slow clock.
+    clocks.send_replace(Clocks { unix_ms: 0, doubt_ms: None });
+    assert_eq!([check(0).await, check(1).await, check(4).await], [None, unsure(), unsure()]);
+    let hears_the_others = async {
+        sleep(Duration::from_millis(200)).await;
+        clocks.send_replace(Clocks::agreeing_on(3 * HOUR_MS));
+    };
+    assert_eq!(tokio::join!(check(1), hears_the_others).0, Some(AccessError::BadCredentials));
 }

@@ -2,7 +2,7 @@
 
 use crate::Gate;
 use http::{HeaderMap, header};
-use oncekv_types::{Certainty, ClusterTime, Encryption, Error, Format, Moment, Outlook, timeouts::OPEN_WITHIN};
+use oncekv_types::{Certainty, Clocks, ClusterTime, Encryption, Error, Format, Moment, Outlook, timeouts::OPEN_WITHIN};
 use std::time::{Duration, SystemTime};
 use tokio::{sync::watch, time::timeout};
 
@@ -55,10 +55,15 @@ impl Gate {
 
     /// What a request's date is compared with, so that one node's wrong clock refuses no writes.
     pub fn time_of_day(&self) -> SystemTime {
-        let seconds = self.outlook().clock_correction_seconds;
-        let correction = Duration::from_secs(seconds.unsigned_abs());
-        let own = oncekv_runtime::time_of_day();
-        if seconds < 0 { own - correction } else { own + correction }
+        corrected_time(&self.outlook())
+    }
+
+    /// The same time, for what must not go by a guess.
+    pub fn clocks(&self) -> Clocks {
+        let outlook = self.outlook();
+        let unix_ms =
+            corrected_time(&outlook).duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        Clocks { unix_ms, doubt_ms: outlook.clock_doubt_ms }
     }
 
     /// At this moment of the node's. All nodes have the same, whatever their clocks say.
@@ -73,4 +78,10 @@ impl Gate {
             headers.insert(header::DATE, date.try_into().expect("a date is plain text"));
         }
     }
+}
+
+fn corrected_time(outlook: &Outlook) -> SystemTime {
+    let (own, seconds) = (oncekv_runtime::time_of_day(), outlook.clock_correction_seconds);
+    let correction = Duration::from_secs(seconds.unsigned_abs());
+    if seconds < 0 { own - correction } else { own + correction }
 }

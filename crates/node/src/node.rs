@@ -96,12 +96,14 @@ impl Node {
     }
 
     pub fn outlook(&self) -> oncekv_types::Outlook {
+        let clocks = self.core.cx().with(|replicas, env| env.clocks(replicas.iter().map(|own| own.range())));
         self.core.cx().env(|env| oncekv_types::Outlook {
             format: env.formats.active(),
             encryption: env.formats.stored().encryption,
             cluster_lead_ms: env.clock.time().0.saturating_sub(env.now.moment.0.as_millis() as u64),
             certainty: env.formats.certainty(env.settings.release.newest_format, env.now.moment),
             clock_correction_seconds: -env.clock_error_seconds(),
+            clock_doubt_ms: clocks.doubt_ms,
             missing: self.core.missing(),
         })
     }

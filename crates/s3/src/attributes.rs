@@ -123,7 +123,3 @@ pub fn time(unix_ms: u64) -> SystemTime {
 pub fn timestamp(unix_ms: u64) -> Option<Timestamp> {
     Some(time(unix_ms).into())
 }
-
-pub fn now_unix_ms() -> u64 {
-    oncekv_runtime::unix_time().as_millis() as u64
-}

@@ -1,6 +1,6 @@
 //! What a front end must know of its cluster, without a call.
 
-use crate::{Encryption, Format};
+use crate::{Clocks, Encryption, Format};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outlook {
@@ -10,6 +10,8 @@ pub struct Outlook {
     pub encryption: Encryption,
     /// The time of day by most nodes' clocks, less that by this one's. Zero unless they disagree.
     pub clock_correction_seconds: i64,
+    /// See [`Clocks::doubt_ms`].
+    pub clock_doubt_ms: Option<[i64; 2]>,
     /// The [cluster's time](crate::ClusterTime), less the node's [own](crate::Moment).
     pub cluster_lead_ms: u64,
     /// The names of the nodes that clients should go round, with commas between.
@@ -33,6 +35,7 @@ impl Default for Outlook {
             certainty: Certainty::Confirmed,
             encryption: Encryption::Optional,
             clock_correction_seconds: 0,
+            clock_doubt_ms: Clocks::NO_DOUBT,
             cluster_lead_ms: 0,
             missing: bytes::Bytes::new(),
         }

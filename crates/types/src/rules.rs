@@ -294,6 +294,13 @@ impl Rules {
         })
     }
 
+    /// Whether anything expires by the date of a write to the key.
+    pub fn counts_from_writes(&self, key: &Key) -> bool {
+        self.rule(key).is_some_and(|rule| rule.expire.is_some())
+            || self.end_by_rule(key, 0).is_some()
+            || self.lifecycle(key).any(|it| it.expire_days.or(it.noncurrent_days).is_some())
+    }
+
     /// For a kept version, of which the key has so many `newer` ones.
     pub fn end_of_version_unix_ms(&self, key: &Key, replaced_unix_ms: u64, newer: u32) -> Option<u64> {
         let days =
@@ -456,15 +463,18 @@ impl GivenDate {
     }
 }
 
+/// The time that [`expiry_in`] has given, until the leader has fixed the expiry.
+pub fn unfixed_expiry_seconds(attributes: &Attributes) -> Option<u32> {
+    attributes.get(EXPIRES)?.strip_suffix('s')?.parse().ok()
+}
+
 pub fn fix_expiry(attributes: &mut Attributes, now_unix_ms: u64) {
     if let Some(text) = attributes.get(PUT_AT)
         && let Some(rest) = text.strip_prefix(UNKNOWN_TIME)
     {
         attributes.insert(PUT_AT.into(), format!("{now_unix_ms:015}{rest}"));
     }
-    if let Some(text) = attributes.get(EXPIRES)
-        && let Some(seconds) = text.strip_suffix('s').and_then(|seconds| seconds.parse::<u32>().ok())
-    {
+    if let Some(seconds) = unfixed_expiry_seconds(attributes) {
         attributes.insert(EXPIRES.into(), (now_unix_ms + 1000 * u64::from(seconds)).to_string());
     }
 }

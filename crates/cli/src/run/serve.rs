@@ -50,7 +50,7 @@ impl Options {
             None => Access::open(service.clone(), vec![config.http_address().host().into()]),
         };
         let clock = gate.clone();
-        let access = access.with_clock(move || clock.time_of_day());
+        let access = access.with_clock(move || clock.clocks());
         oncekv_large::start_collecting(service.clone(), config.info().id());
         let names =
             oncekv_s3::Names { domain: config.s3.domain.clone(), own: Some(config.http_address().host().into()) };

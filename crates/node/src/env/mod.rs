@@ -209,8 +209,22 @@ impl Env {
 
     /// For a date from which an expiry counts. Clocks may be slow for too short a time for the calendar to follow them.
     pub fn late_unix_ms(&self) -> u64 {
-        let trusted_unix_ms = self.calendar.trusted(self.now.moment).map_or(0, |time| time.unix_ms);
-        self.time_of_day.late_unix_ms(self.now, trusted_unix_ms)
+        self.time_of_day.late_unix_ms(self.now, self.trusted_unix_ms())
+    }
+
+    /// A node that is the majority of one of these ranges by itself has no other clock to wait for.
+    pub fn clocks<'a>(&self, mut ranges: impl Iterator<Item = &'a oncekv_types::Descriptor>) -> oncekv_types::Clocks {
+        let clocks = self.time_of_day.clocks(self.now, self.trusted_unix_ms());
+        let agreeing = oncekv_types::Clocks::agreeing_on(clocks.unix_ms);
+        if clocks != agreeing && ranges.any(|range| range.has_quorum(|node| node == self.id)) {
+            agreeing
+        } else {
+            clocks
+        }
+    }
+
+    fn trusted_unix_ms(&self) -> u64 {
+        self.calendar.trusted(self.now.moment).map_or(0, |time| time.unix_ms)
     }
 
     /// What a write to the key must keep.

@@ -3,7 +3,7 @@
 //! A peer reads its clock between this node's ping and the pong, so each reading is an interval.
 
 use crate::Now;
-use oncekv_types::{Moment, NodeId};
+use oncekv_types::{Clocks, Moment, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
@@ -47,6 +47,8 @@ struct Middle {
     late_unix_ms: u64,
     /// Most showed this or earlier, however long their pongs were on the way.
     most_unix_ms: u64,
+    /// Half of the clocks disagree with the others.
+    is_tied: bool,
 }
 
 #[derive(Default)]
@@ -89,6 +91,7 @@ impl TimeOfDay {
             least_unix_ms: earliest[lower],
             late_unix_ms: earliest[upper],
             most_unix_ms: latest[upper],
+            is_tied: latest[lower] + MOST_ERROR_MS < earliest[upper],
         });
         let seems_fast = now.unix_ms.saturating_sub(MOST_ERROR_MS) > latest[upper];
         self.seems_fast_since = seems_fast.then_some(self.seems_fast_since.unwrap_or(now.moment));
@@ -111,6 +114,16 @@ impl TimeOfDay {
         if unix_ms + MOST_ERROR_MS < late { late } else { unix_ms }
     }
 
+    /// No clock that is behind the trusted time is right. That time may lag, so it says nothing against a later clock.
+    pub(super) fn clocks(&self, now: Now, trusted_unix_ms: u64) -> Clocks {
+        let unix_ms = self.unix_ms(now);
+        let doubt_ms = self.middle.zip(self.middle_at(now)).map(|(middle, [least, late, _])| match middle.is_tied {
+            true => [trusted_unix_ms.clamp(least, late), late].map(|bound| bound as i64 - unix_ms as i64),
+            false => [0, 0],
+        });
+        Clocks { unix_ms, doubt_ms }
+    }
+
     pub(super) fn unix_ms(&self, now: Now) -> u64 {
         let is_fast = self.seems_fast_since.is_some_and(|since| now.moment - since >= RENEWED_WITHIN);
         let most_ahead_ms = if is_fast { MOST_ERROR_MS } else { MOST_AHEAD_AT_FIRST_MS };
@@ -122,7 +135,7 @@ impl TimeOfDay {
     }
 
     fn middle_at(&self, now: Now) -> Option<[u64; 3]> {
-        let Middle { at, least_unix_ms, late_unix_ms, most_unix_ms } = self.middle?;
+        let Middle { at, least_unix_ms, late_unix_ms, most_unix_ms, .. } = self.middle?;
         let passed_ms = (now.moment - at).as_millis() as u64;
         Some([least_unix_ms, late_unix_ms, most_unix_ms].map(|then| then.saturating_add(passed_ms)))
     }

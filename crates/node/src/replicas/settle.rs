@@ -19,7 +19,7 @@ use oncekv_replication::{Action, Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Record, Result, log::NewEntry};
 use oncekv_types::{
     EntryTime, Error, FirstWritten, Form, Format, GivenDate, LogIndex, Position, RangeId, Space, Span, Value, Version,
-    fix_expiry,
+    fix_expiry, unfixed_expiry_seconds,
 };
 use oncekv_wire::Message;
 use std::collections::VecDeque;
@@ -64,11 +64,13 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
     let replica = replicas.at(range);
     let (term, last) = (replica.group.term(), replica.group.last().index);
     let (mut offered, time) = (VecDeque::with_capacity(writes.len()), entry_time(replica, env));
+    let no_date = env.clocks([replica.range()].into_iter()).agreed_unix_ms().err();
     for Admitted { version, mut command, value, fate } in writes {
-        if copies::refuses(env.rules.latest(), &command) {
-            // Its first attempt may be from before the lock, and its client would then make it again at the other site.
+        let is_copy = copies::refuses(env.rules.latest(), &command).then_some(Error::IsCopy);
+        if let Some(refusal) = is_copy.or(no_date.filter(|_| starts_an_expiry(env, &command))) {
+            // Its first attempt may have applied. After a lock, its client would then make it again at the other site.
             let repeat = repeats::known_fate(replicas, env, range, &command);
-            fate.send(repeat.unwrap_or(Fate::Refused(Error::IsCopy))).ok();
+            fate.send(repeat.unwrap_or(Fate::Refused(refusal))).ok();
             continue;
         }
         if let Some(repeat) = repeats::fate(replicas, env, range, &command, last + (offered.len() as u64 + 1)) {
@@ -105,6 +107,13 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
     persist(replicas, env, range, offered);
     replicas.touch(range);
     Ok(())
+}
+
+/// By a slow clock something would then go early, and by a fast one late.
+fn starts_an_expiry(env: &Env, command: &WriteCommand) -> bool {
+    let is_dated_here = command.mirror.is_none() && !matches!(command.action, Action::Erase(_));
+    command.put().is_some_and(|put| unfixed_expiry_seconds(&put.attributes).is_some())
+        || (is_dated_here && copies::changes_any(command, |key| env.rules.latest().counts_from_writes(key)))
 }
 
 /// A client can give no date that lies ahead, or that brings a spared value under its rule.

@@ -10,14 +10,19 @@ use oncekv_types::{Condition, Form, Rules, Span};
 use oncekv_wire::{Clause, Deed};
 
 pub fn refuses(rules: &Rules, command: &WriteCommand) -> bool {
+    changes_any(command, |key| rules.is_copy(key))
+}
+
+/// Whether it is a client's change of such a key.
+pub fn changes_any(command: &WriteCommand, is_such: impl Fn(&oncekv_types::Key) -> bool) -> bool {
     let changes = |clause: &&Clause| !matches!(clause.deed, Deed::Keep | Deed::Lend(_)) && !clause.key.is_staged();
     match &command.action {
-        Action::Batch(batch) => batch.clauses.iter().filter(changes).any(|clause| rules.is_copy(&clause.key)),
+        Action::Batch(batch) => batch.clauses.iter().filter(changes).any(|clause| is_such(&clause.key)),
         Action::Nothing | Action::Rebase { .. } | Action::Stage { .. } | Action::StageRow { .. } => false,
         // A purge's rewrite, and a flush.
         Action::Put(put) if matches!(put.form, Form::Rewritten { .. }) => false,
         Action::Delete if command.condition == Condition::never() => false,
-        Action::Put(_) | Action::Edit(..) | Action::Delete | Action::Erase(_) => rules.is_copy(&command.key),
+        Action::Put(_) | Action::Edit(..) | Action::Delete | Action::Erase(_) => is_such(&command.key),
     }
 }
 

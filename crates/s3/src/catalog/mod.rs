@@ -8,7 +8,6 @@
 mod backup;
 
 use crate::{
-    attributes::now_unix_ms,
     cors::{self, Rule},
     error::failed,
     policy::Policy,
@@ -172,7 +171,7 @@ impl Catalog {
     }
 
     pub async fn create(&self, name: &str, once: Option<&str>) -> S3Result {
-        let record = BucketRecord { created_unix_ms: now_unix_ms(), ..BucketRecord::default() };
+        let record = BucketRecord { created_unix_ms: self.gate.clocks().unix_ms, ..BucketRecord::default() };
         self.change(once, |buckets| {
             buckets.entry(name.into()).or_insert_with(|| record.clone());
             if buckets.len() > MAX_BUCKETS {

@@ -96,7 +96,7 @@ impl S3 {
             return Err(s3_error!(InvalidArgument, "an object's name can't be empty"));
         }
         caller.remark(format!("a form for {:?}", &name[..name.floor_char_boundary(MAX_KEY_BYTES)]));
-        let sizes = Policy::parse(&fields["policy"])?.check(bucket, &fields, self.store.gate.time_of_day())?;
+        let sizes = Policy::parse(&fields["policy"])?.check(bucket, &fields, self.access.clocks().await)?;
         let redirect = redirect(&fields)?;
         address.refuse_if_ambiguous(&self.store).await?;
 

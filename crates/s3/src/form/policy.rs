@@ -92,11 +92,11 @@ impl Policy {
     }
 
     /// Gives the sizes that the file may have. A field that is left out counts as empty.
-    pub fn check(self, bucket: &str, fields: &Fields, now: SystemTime) -> S3Result<RangeInclusive<u64>> {
-        if self.expires < now {
+    pub fn check(self, bucket: &str, fields: &Fields, clocks: oncekv_types::Clocks) -> S3Result<RangeInclusive<u64>> {
+        if age::is_past(self.expires, clocks)? {
             return Err(s3_error!(AccessDenied, "Invalid according to Policy: Policy expired."));
         }
-        if self.expires > now + Duration::from_secs(MAX_PRESIGNED_SECONDS) + age::SKEW {
+        if !age::is_past(self.expires - Duration::from_secs(MAX_PRESIGNED_SECONDS) - age::SKEW, clocks)? {
             return Err(invalid("it may last seven days at most"));
         }
         let given = |name: &str| if name == "bucket" { bucket } else { fields.get(name).map_or("", String::as_str) };

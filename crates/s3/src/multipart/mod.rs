@@ -17,7 +17,7 @@ mod sweep;
 pub use sweep::keep_sweeping;
 
 use crate::{
-    attributes::{self, now_unix_ms},
+    attributes,
     call::{Call, Reply, bucket_of},
     catalog::BucketRecord,
     digests::{Algorithm, CHECKSUM_TYPE, COMPOSITE, FULL_OBJECT},
@@ -165,7 +165,8 @@ impl Call<'_> {
         attributes.insert(BUCKET.into(), self.require_bucket(&input.bucket).await?.created_unix_ms.to_string());
 
         // The time comes first, because S3 lists an object's uploads oldest first.
-        let id = format!("{:0TIME_DIGITS$x}{}", now_unix_ms(), hex::encode(oncekv_runtime::random::<[u8; 10]>()));
+        let now_unix_ms = self.store.gate.clocks().unix_ms;
+        let id = format!("{now_unix_ms:0TIME_DIGITS$x}{}", hex::encode(oncekv_runtime::random::<[u8; 10]>()));
         let record = put(Value::new(Default::default()), attributes);
         self.store.change(Upload::new(&object, &id)?.record(), record).await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {

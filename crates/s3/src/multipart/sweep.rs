@@ -1,10 +1,10 @@
 //! Removes uploads that have ended or been abandoned. Every node does this, and any step may be repeated or cut short.
 //!
-//! No single clock decides that an upload is abandoned. It must be old by the time of day, and must also have sat
+//! No single clock decides that an upload is abandoned. It must be old by the time of day, or dated ahead of that, and must also have sat
 //! through a lifetime of sweeps. A clock that jumps, by whatever amount, brings forward one sweep.
 
 use super::{COMPLETING, PARTS, RECORDS, TIME_TO_TIDY, Upload, begun_unix_ms, bundle_of, is_in};
-use crate::{attributes::now_unix_ms, catalog::BucketRecord, store::Store};
+use crate::{catalog::BucketRecord, store::Store};
 use futures_util::{TryStreamExt, future::ready};
 use oncekv_gate::Caller;
 use oncekv_large::{Large, Rounds, Wait};
@@ -27,9 +27,8 @@ pub async fn keep_sweeping(store: Weak<Store>, lifetime: Duration) {
     loop {
         tokio::time::sleep(lifetime / LIFETIME.length).await;
         let Some(store) = store.upgrade() else { return };
-        let cutoff_unix_ms = now_unix_ms().saturating_sub(lifetime.as_millis() as u64);
         let swept = async {
-            counts = store.drop_abandoned(&counts, cutoff_unix_ms).await?;
+            counts = store.drop_abandoned(&counts, lifetime).await?;
             store.drop_orphans("").await
         };
         if let Err(error) = swept.await {
@@ -92,12 +91,13 @@ impl Store {
     }
 
     /// Returns the counts of the uploads that stay.
-    async fn drop_abandoned(&self, before: &Counts, cutoff_unix_ms: u64) -> S3Result<Counts> {
+    async fn drop_abandoned(&self, before: &Counts, lifetime: Duration) -> S3Result<Counts> {
         let (mut records, mut counts) = (self.list_all(under(RECORDS, "")), Counts::new());
         while let Some((key, record)) = records.try_next().await? {
             let counted = before.get(&key).copied();
             let sweeps = LIFETIME.count(&*self.service, &key, &record, &Value::default(), counted).await;
-            if sweeps.is_over && begun_unix_ms(&key) < cutoff_unix_ms {
+            let is_recent = self.gate.clocks().unix_ms.abs_diff(begun_unix_ms(&key)) <= lifetime.as_millis() as u64;
+            if sweeps.is_over && !is_recent {
                 self.abandon(&Upload::of_record(&key), &record).await?;
             } else {
                 counts.insert(key, sweeps);

@@ -2,6 +2,7 @@
 
 use crate::{error, screen};
 use http::{HeaderMap, StatusCode};
+use oncekv_types::Clocks;
 use s3s::{S3Error, S3Result, s3_error};
 use std::time::{Duration, SystemTime};
 use time::{OffsetDateTime, format_description::well_known::Iso8601};
@@ -21,6 +22,12 @@ pub fn check_skew(headers: &HeaderMap, now: SystemTime) -> S3Result {
         true => Ok(()),
         false => Err(skewed()),
     }
+}
+
+/// For a link's or a form's time. It fails if that depends on which clock is right.
+pub fn is_past(time: SystemTime, clocks: Clocks) -> S3Result<bool> {
+    let unix_ms = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+    clocks.have_reached((unix_ms + 1).try_into().unwrap_or(u64::MAX)).map_err(error::failed)
 }
 
 pub fn skewed() -> S3Error {

@@ -87,9 +87,9 @@ impl Signatures {
         let (mut head, mut body) = request.into_parts();
         let chunked_bytes = screen::chunked_bytes(&head.headers)?;
         let grant = if is_v2(&head.uri) {
-            v2::check(&self.access, &head, address, now).await?
+            v2::check(&self.access, &head, address).await?
         } else if screen::parameter(&head.uri, "X-Amz-Signature").is_some() {
-            presigned::check(&self.access, &head, now).await?
+            presigned::check(&self.access, &head).await?
         } else {
             age::check_skew(&head.headers, now)?;
             let Some(grant) = header::signer(&self.access, &head).await? else {

@@ -8,13 +8,13 @@ use crate::screen;
 use http::request::Parts;
 use oncekv_access::{Access, Grant};
 use s3s::{S3Error, S3Result, s3_error};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 fn malformed(parameter: &str) -> S3Error {
     s3_error!(InvalidRequest, "a presigned URL needs a valid {parameter}")
 }
 
-pub async fn check(access: &Access, head: &Parts, now: SystemTime) -> S3Result<Grant> {
+pub async fn check(access: &Access, head: &Parts) -> S3Result<Grant> {
     let parameter = |name| screen::parameter(&head.uri, name).ok_or_else(|| malformed(name));
     if parameter("X-Amz-Algorithm")? != ALGORITHM {
         return Err(s3_error!(NotImplemented, "the only X-Amz-Algorithm is {ALGORITHM}"));
@@ -25,10 +25,11 @@ pub async fn check(access: &Access, head: &Parts, now: SystemTime) -> S3Result<G
     let (date, credential) = (parameter("X-Amz-Date")?, parameter("X-Amz-Credential")?);
     let signed_at = age::parse(&date).ok_or_else(|| malformed("X-Amz-Date"))?;
     let lasts_seconds: u32 = parameter("X-Amz-Expires")?.parse().map_err(|_| malformed("X-Amz-Expires"))?;
-    if signed_at > now + age::SKEW {
+    let clocks = access.clocks().await;
+    if !age::is_past(signed_at - age::SKEW, clocks)? {
         return Err(age::skewed());
     }
-    if signed_at + Duration::from_secs(lasts_seconds.into()) < now {
+    if age::is_past(signed_at + Duration::from_secs(lasts_seconds.into()), clocks)? {
         return Err(age::expired());
     }
     let (key_id, scope) = v4::split_credential(&credential, &date).ok_or_else(|| malformed("X-Amz-Credential"))?;

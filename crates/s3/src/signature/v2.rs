@@ -11,14 +11,14 @@ use http::{HeaderValue, Uri, request::Parts};
 use oncekv_access::{Access, Grant, Secret};
 use ring::hmac;
 use s3s::{S3Result, s3_error};
-use std::{collections::BTreeMap, time::SystemTime};
+use std::collections::BTreeMap;
 
 /// The query parameters that make up a version 2 signature.
 pub const V2_PARAMETERS: [&str; 3] = ["AWSAccessKeyId", "Expires", "Signature"];
 /// The headers that it covers beside Amazon's own, in the order in which it does.
 pub const V2_HEADERS: [&str; 2] = ["content-md5", "content-type"];
 
-pub async fn check(access: &Access, head: &Parts, address: &Address, now: SystemTime) -> S3Result<Grant> {
+pub async fn check(access: &Access, head: &Parts, address: &Address) -> S3Result<Grant> {
     // It doesn't cover a listing's prefix, so the URL's holder could list any other.
     if !address.names_object() {
         return Err(screen::use_version_4());
@@ -27,11 +27,13 @@ pub async fn check(access: &Access, head: &Parts, address: &Address, now: System
     else {
         return Err(s3_error!(AccessDenied, "a presigned URL needs AWSAccessKeyId, Expires and Signature"));
     };
-    let now = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-    match expires.parse::<u64>().ok().and_then(|expires| expires.checked_sub(now)) {
-        None => return Err(age::expired()),
-        Some(seconds) if seconds > MAX_PRESIGNED_SECONDS + age::SKEW.as_secs() => return Err(screen::lasts_too_long()),
-        Some(_) => {}
+    let (expires_s, clocks) = (expires.parse::<u64>().unwrap_or(0), access.clocks().await);
+    let is_reached = |unix_s: u64| clocks.have_reached(unix_s.saturating_mul(1000)).map_err(crate::error::failed);
+    if is_reached(expires_s.saturating_add(1))? {
+        return Err(age::expired());
+    }
+    if !is_reached(expires_s.saturating_sub(MAX_PRESIGNED_SECONDS + age::SKEW.as_secs()))? {
+        return Err(screen::lasts_too_long());
     }
     let (secret, grant) = look_up(access, &key_id, &head.headers).await?;
     let rest = signed_text(head, address);

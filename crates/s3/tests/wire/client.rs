@@ -47,6 +47,8 @@ impl Server {
             Some(admin) => Access::required(store.clone(), admin),
             None => Access::open(store.clone(), Vec::new()),
         };
+        let clock = gate.clone();
+        let access = access.with_clock(move || clock.clocks());
         let s3 = S3::start(store.clone(), gate.clone(), access.clone(), Default::default(), upload_lifetime);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Self {

@@ -86,3 +86,30 @@ async fn an_attempt_that_could_outlast_its_receipt_by_a_fast_clock_is_refused() 
     };
     assert_eq!([put(9).send().await.outcome(), put(4).send().await.outcome()], ["403 RequestTimeTooSkewed", "200"]);
 }
+
+#[tokio::test]
+async fn a_link_that_only_one_of_two_clocks_calls_expired_is_neither_served_nor_called_so() {
+    let server = Server::open().await;
+    server.outlook.send_replace(Outlook { clock_doubt_ms: Some([0, 3_600_000]), ..Default::default() });
+    for (lasts_seconds, status) in [(1, "403"), (600, "503"), (7200, "200")] {
+        let link = server.request("PUT", "/docs/a").signed_ago(60).presign(lasts_seconds);
+        assert_eq!(&link.send_as_it_is().await.outcome()[..3], status);
+    }
+}
+
+#[tokio::test]
+async fn an_upload_is_dated_by_most_clocks_and_goes_in_its_time_even_if_they_were_fast() {
+    let server = Server::start(None, Some(Duration::from_secs(2))).await;
+    server.outlook.send_replace(Outlook { clock_correction_seconds: 86_400, ..Default::default() });
+    let now = server.gate.time_of_day();
+    let begun = server.request("POST", "/docs/a?uploads=").signed_at(now).send().await;
+    let dated_unix_ms = u64::from_str_radix(&begun.element("UploadId").unwrap()[..12], 16).unwrap();
+    assert!(std::time::UNIX_EPOCH + Duration::from_millis(dated_unix_ms + 1) > now);
+    server.outlook.send_replace(Outlook::default());
+    let swept = async {
+        while server.get("/docs?uploads=").await.element("UploadId").is_some() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(MINUTE, swept).await.expect("it is kept");
+}

@@ -108,6 +108,8 @@ impl Handlers {
         gate.follow(outlook);
         let service = gate.date_calls(door.clone(), door.back_at.subscribe());
         let access = Access::required(service.clone(), ADMIN_TOKEN.parse().expect("it is a token"));
+        let clock = gate.clone();
+        let access = access.with_clock(move || clock.clocks());
         oncekv_large::start_collecting(service.clone(), node);
         let s3 = S3::start(service.clone(), gate.clone(), access.clone(), Default::default(), None);
         let sweeper = s3.clone();

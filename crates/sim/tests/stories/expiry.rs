@@ -202,6 +202,38 @@ fn nothing_expires_early_for_having_been_written_while_one_of_two_clocks_was_slo
 }
 
 #[test]
+fn a_leader_that_knows_only_its_own_clock_and_a_fast_one_dates_nothing_that_expires() {
+    tell(Shape::default(), |cluster| {
+        let share = cluster.set_rules(&[("front-rule", expiring(20, 0))]);
+        cluster.sleep(secs(5));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.machines[1].wall_skew_ms = DAY_MS;
+        (0..2).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10));
+        (0..2).for_each(|node| _ = cluster.call(node, share.clone()));
+        crate::time_to_write(cluster, 0, "front-plain");
+        let mut own = cluster.write("front-own", Some(100));
+        if let Change::Put { attributes, .. } = &mut own.change {
+            attributes.insert(EXPIRES.into(), expiry_in(20));
+        }
+        assert_eq!(cluster.call(0, Request::Write(own)), Err(oncekv_types::Error::Unavailable));
+        assert_eq!(cluster.put(0, "front-rule", 100), Err(oncekv_types::Error::Unavailable));
+        for node in 0..2 {
+            let [earliest_ms, latest_ms] = cluster.outlook(node).clock_doubt_ms.unwrap();
+            assert!(latest_ms - earliest_ms > DAY_MS / 2, "its front ends would go by a guess");
+        }
+
+        cluster.start(2);
+        cluster.sleep(secs(10));
+        cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
+        put_expiring(cluster, "front-own", expiry_in(20));
+        version(cluster.put(0, "front-rule", 100));
+        cluster.sleep(secs(120));
+        assert_eq!(left(cluster), ["plain"]);
+    });
+}
+
+#[test]
 fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left_alone() {
     tell(Shape::default(), |cluster| {
         let rule = |prefix: &str, newer_noncurrent| Lifecycle {
