@@ -58,10 +58,14 @@ pub enum Line {
     Rows,
     /// Answers that a page has asked for ahead of their turn, whoever asked.
     ReadAhead,
+    /// Blobs that peers fetch.
+    Lent,
+    /// Bases that are read only to see that they are intact, whoever asked.
+    Checks,
 }
 
 impl Line {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 13] = [
         Self::SmallGets,
         Self::LargeGets,
         Self::Excerpts,
@@ -73,6 +77,8 @@ impl Line {
         Self::Batches,
         Self::Rows,
         Self::ReadAhead,
+        Self::Lent,
+        Self::Checks,
     ];
 
     pub fn of_get(bytes: u64) -> Self {
@@ -84,8 +90,8 @@ impl Line {
         match self {
             // Enough to keep a fast disk busy, and a second's work for a very slow one.
             Self::ScannedValues => 8 * MIB,
-            Self::SmallGets | Self::Excerpts | Self::ReadAhead => 16 * MIB,
-            Self::LargeGets | Self::Listings | Self::Edits | Self::Batches | Self::Rows => 32 * MIB,
+            Self::SmallGets | Self::Excerpts | Self::ReadAhead | Self::Checks => 16 * MIB,
+            Self::LargeGets | Self::Listings | Self::Edits | Self::Batches | Self::Rows | Self::Lent => 32 * MIB,
             Self::Pages => 48 * MIB,
             // All that two nodes' front ends let through by default.
             Self::Puts => 96 * MIB,
@@ -98,6 +104,8 @@ impl Line {
             Self::Pages | Self::Listings => 1,
             // It is next, but new scans that came just before it may have the whole share.
             Self::ScannedValues if has_begun => 4,
+            // A refusal would end a copy, or pass for the lack of a value. Its caller waits as long as a slow link needs.
+            Self::Lent => 3600,
             _ => 2,
         })
     }
@@ -106,9 +114,15 @@ impl Line {
         Error::Overloaded(if self == Self::ScannedValues { Limit::Disk } else { Limit::Memory })
     }
 
-    /// Small gets go on while large answers wait for the network.
+    /// Small gets go on while large answers wait for the network, and so do the copies that may relieve this node.
     fn unsent_factor(self) -> u64 {
-        if self == Self::SmallGets { 4 } else { 1 }
+        match self {
+            Self::SmallGets => 4,
+            Self::Lent => 2,
+            // Its answer has no bytes.
+            Self::Checks => 1 << 20,
+            _ => 1,
+        }
     }
 }
 
@@ -143,7 +157,13 @@ impl Memory {
         if need.caller == self.own_id
             && !matches!(
                 need.line,
-                Line::ScannedValues | Line::Excerpts | Line::Edits | Line::Batches | Line::Rows | Line::ReadAhead
+                Line::ScannedValues
+                    | Line::Excerpts
+                    | Line::Edits
+                    | Line::Batches
+                    | Line::Rows
+                    | Line::ReadAhead
+                    | Line::Checks
             )
         {
             return Some(self.reservation(Need { bytes: 0, ..need }));

@@ -59,15 +59,15 @@ pub use dice::{Dice, ms, secs, us};
 pub use disk::{Damage, HardDisk, Media, Trouble};
 pub use drives::Drives;
 pub use embedded::Embedded;
-pub use machine::Machine;
+pub use machine::{LoopCosts, Machine};
 pub use missed_moves::has_move;
 pub use nemesis::Nemesis;
 pub use network::{Conditions, Cut};
 pub use readers::Reader;
 pub use script::Script;
 pub use seeds::{
-    Failure, Summary, has_crowding, has_drives, has_front_ends, has_lasting_fault, has_missed_moves, has_old_witness,
-    has_recovery, has_rollbacks, has_two_sites, logger, run, run_many,
+    Failure, Summary, has_crowding, has_drives, has_front_ends, has_hidden_damage, has_lasting_fault, has_missed_moves,
+    has_old_witness, has_recovery, has_rollbacks, has_two_sites, logger, run, run_many,
 };
 pub use shape::Shape;
 pub use torn::run as run_index;

@@ -82,6 +82,9 @@ pub enum Op {
     /// Format 7. The same, but it gives none if more reads than this wait for a drive that has one of them.
     #[n(210)]
     FetchUnlessBusy(#[n(0)] Vec<(Key, Version)>, #[n(1)] u32),
+    /// Format 8. `Client(Done)`, if the callee has just read these blobs of the key from its disk, and found them intact.
+    #[n(220)]
+    CheckBases(#[n(0)] Key, #[n(1)] Vec<Version>),
     /// `Part`. Takes a snapshot of all that the callee leads within the span, and puts off those ranges' commits.
     #[n(5)]
     OpenPart {
@@ -321,6 +324,12 @@ pub enum Op {
         #[n(1)]
         first: oncekv_types::MoveName,
     },
+    /// `Stopped`, once the callee's replica takes no more part, even after a restart. The caller is about to force the range. Format 8.
+    #[n(180)]
+    StopReplica(#[n(0)] RangeId),
+    /// `Client(Done)` if the callee, which has stopped this replica, is not forcing its range, and has not done so. Format 8.
+    #[n(181)]
+    MayResume(#[n(0)] Box<Descriptor>),
 }
 
 impl Op {
@@ -551,6 +560,9 @@ pub enum Reply {
         #[n(1)]
         next: oncekv_types::MoveName,
     },
+    /// Format 8. The end of its log, if it is complete.
+    #[n(180)]
+    Stopped(#[n(0)] Position),
     /// Format 6.
     #[n(23)]
     Serial(#[n(0)] u64),

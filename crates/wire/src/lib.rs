@@ -181,6 +181,9 @@ pub struct ShortIndex {
     /// For a moment it has no room for deletes either.
     #[n(0)]
     pub awaits_merge: bool,
+    /// Set if a merge or its drives are likely to end the shortage. Nothing should then be given up for room.
+    #[n(1)]
+    pub is_passing: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
@@ -267,7 +270,8 @@ impl Message {
             Self::Call { op: Op::ReadState(_) | Op::ReadStates(_) | Op::Locate(_), .. } => Lane::Control,
             Self::Call { op: Op::Fate(_) | Op::Bar(..) | Op::Withdraw(_) | Op::Backlogged, .. }
             | Self::Return { result: Ok(Reply::Verdict(_)), .. } => Lane::Control,
-            // Writes wait while a scan's cut is made, and while a batch has locked their keys.
+            // Writes wait while their bases are checked, while a scan's cut is made, and while a batch has locked their keys.
+            Self::Call { op: Op::CheckBases(..), .. } => Lane::Control,
             Self::Call { op: Op::Ruling { .. } | Op::Resolve { .. }, .. }
             | Self::Return { result: Ok(Reply::Ruling(_) | Reply::Prepared(_) | Reply::Conflict), .. } => Lane::Control,
             Self::Call { op: Op::Leads(_) | Op::OpenPart { .. } | Op::ConfirmPart(..) | Op::ClosePart(_), .. }
@@ -317,7 +321,7 @@ impl Message {
         self.values().into_iter().map(Value::size_bytes).sum::<u64>() + head_bytes as u64
     }
 
-    /// What its sender counts against itself until it has left: entries, and bulky answers to clients' reads.
+    /// What its sender counts against itself until it has left: entries, and bulky answers to reads.
     pub fn counted_bytes(&self) -> Option<u64> {
         match self {
             Self::Return { result: Ok(reply), .. } => reply.bulk_bytes(),
@@ -336,7 +340,7 @@ impl Message {
 }
 
 impl Reply {
-    /// The memory that the answer to a client's read takes, unless that is too little to keep track of.
+    /// The memory that the answer to a read takes, unless that is too little to keep track of.
     pub fn bulk_bytes(&self) -> Option<u64> {
         const LEAST_BYTES: u64 = 32 << 10;
         let bytes = match self {
@@ -344,6 +348,7 @@ impl Reply {
             Self::Client(Response::Page(oncekv_types::Page { entries, .. })) | Self::PartPage { entries, .. } => {
                 entries.iter().map(ScanEntry::memory_bytes).sum()
             }
+            Self::Values(values) | Self::ValuesAtHand(values) => values.iter().flatten().map(Value::size_bytes).sum(),
             _ => 0,
         };
         (bytes >= LEAST_BYTES).then_some(bytes)

@@ -4,11 +4,12 @@
 //! found for. So every answer is linearizable, and has its receipt.
 //!
 //! A short patch joins the item's tail, as it came, and the value is not even read. When the tail is full, the new value
-//! is stored as a put's would be. As with a delta, a tail is begun only on a blob that all members hold.
+//! is stored as a put's would be. As with a delta, a tail grows only on blobs that have [spread](super::spread).
 //! `journal/edits.md` has the costs.
 //!
 //! A [put that comes as a patch](PatchedPut) goes the same way. But its client has the value, so whatever would refuse or
 //! delay an edit has it send that instead. Such a refusal decides nothing, and so needs no entry.
+//! Such a put joins a tail unread only if checksums show that its client had the right base. Any other is made and compared first.
 
 use super::{admission::Ready, encoder::Encoder};
 use crate::{
@@ -24,8 +25,8 @@ use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{Action, EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
 use oncekv_types::{
-    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut, RangeId, Value,
-    Versions, is_derived,
+    Claim, Error, Few, Form, Format, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, PatchedPut,
+    RangeId, Value, Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -53,6 +54,8 @@ pub struct Draft<'a> {
     key: &'a Key,
     record: Option<Arc<Record>>,
     idempotency_keys: Vec<String>,
+    /// An edit of this round has found its blobs safe to build on.
+    is_extended: bool,
     /// No more edits go into the round: none was waiting, or the last took the value's bytes.
     pub is_closed: bool,
 }
@@ -77,7 +80,7 @@ impl Editor {
                 self.cx.env(|env| env.store.look_up_to_replace(key))?
             }
         };
-        Ok(Draft { key, record, idempotency_keys: Vec::new(), is_closed: false })
+        Ok(Draft { key, record, idempotency_keys: Vec::new(), is_extended: false, is_closed: false })
     }
 
     /// Completes the edit's write. `has_more` says that other edits wait behind this one.
@@ -124,8 +127,9 @@ impl Editor {
         let kept = || item.attributes.iter().filter(|(name, _)| !is_derived(name));
         let joins_tail = put.is_none_or(|put| kept().eq(put.attributes.iter()))
             && self.fits_tail(draft.key, item, &asked.patch, size_bytes, has_more)
-            && self.may_extend(asked.write.range, Some(record)).await;
-        if !joins_tail || !claims.is_empty() {
+            && (draft.is_extended || self.may_extend(asked.write.range, draft.key, Some(record)).await);
+        draft.is_extended = joins_tail;
+        if !joins_tail || !claims.is_empty() || put.is_some_and(|put| !item.is_base_of(put, edits.bytes())) {
             draft.is_closed = true;
             // The blobs, a delta's base, and the value as they give it, as the patches make it, and as it is moved about.
             let formed_bytes = u64::from(item.formed_fingerprint().size_bytes);
@@ -137,10 +141,10 @@ impl Editor {
             let Some(value) = Box::pin(self.new_value(draft.key, item, &asked.patch)).await? else {
                 return Ok(Effect::Refuse(Misfit::WrongDigest));
             };
+            if put.is_some_and(|put| put.fingerprint != value.0.fingerprint()) {
+                return Err(Error::NeedsValue.into());
+            }
             if !joins_tail {
-                if put.is_some_and(|put| put.fingerprint != value.0.fingerprint()) {
-                    return Err(Error::NeedsValue.into());
-                }
                 let (mut stored, blob) = Box::pin(self.fold(draft.key, item, &asked.write, value)).await?;
                 put.iter().for_each(|put| stored.attributes = put.attributes.clone());
                 (*folded, asked.write.blob) = (Some(stored), Some(blob));
@@ -148,7 +152,9 @@ impl Editor {
             }
         }
         // It is dated as it applies.
-        let extension = item.extension(edits.bytes().clone(), size_bytes as u32, 0);
+        let mut extension = item.extension(edits.bytes().clone(), size_bytes as u32, 0);
+        let may_claim = |_: &_| self.cx.env(|env| env.formats.active()) >= Format::EIGHTH;
+        extension.claimed_checksum = put.filter(may_claim).map(|put| put.fingerprint.checksum);
         // A put may be a repeat, on which nothing must build.
         if has_more && put.is_none() {
             let item = item.extended(asked.write.version, &extension);
@@ -185,11 +191,13 @@ impl Editor {
     }
 
     /// Whether the blobs of a record in a range that is led here are safe to build on.
-    pub async fn may_extend(&self, range: RangeId, record: Option<&Record>) -> bool {
+    pub async fn may_extend(&self, range: RangeId, key: &Key, record: Option<&Record>) -> bool {
         let Some(Record { item, .. }) = record.filter(|record| self.encoder.has_all_blobs(record)) else {
             return false;
         };
-        item.tail.is_some() || self.encoder.spreads(range, item.blob().version).await
+        let is_built_on = |blob| item.tail.is_some() || blob != item.blob();
+        let bases: Few<_> = item.blobs().map(|blob| (blob.version, is_built_on(blob))).collect();
+        self.encoder.spread.allows(range, key, &bases).await
     }
 
     /// Each checkpoint writes a changed tail again, and each fold a delta or the whole value. Their sum is least for a

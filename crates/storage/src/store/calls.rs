@@ -95,6 +95,11 @@ impl Store {
         self.budget.traffic_bytes_per_s() > 0
     }
 
+    /// Whether the disk has lately had all the writes that it can take.
+    pub fn is_saturated(&self) -> bool {
+        self.budget.is_saturated()
+    }
+
     /// Whether batches are being spaced out, to stay under the disk's cap on operations.
     pub fn is_short_of_operations(&self) -> bool {
         !self.budget.thrift().spacing().is_zero()
@@ -119,6 +124,19 @@ impl Store {
     /// When the oldest batch that is not durable yet began.
     pub fn waiting_since(&self) -> Option<oncekv_types::Moment> {
         self.log.waiting_since()
+    }
+
+    /// Once [`Store::probed`] reaches the result, the metrics show whatever was wrong with a device before this call.
+    pub fn request_probe(&mut self) -> u64 {
+        self.probes.request(self.now)
+    }
+
+    pub fn probed(&self) -> u64 {
+        self.probes.finished()
+    }
+
+    pub fn is_probe_overdue(&self) -> bool {
+        self.probes.is_overdue(self.now)
     }
 
     pub fn is_stalled(&self) -> bool {
