@@ -207,9 +207,10 @@ fn a_leader_that_knows_only_its_own_clock_and_a_fast_one_dates_nothing_that_expi
         let share = cluster.set_rules(&[("front-rule", expiring(20, 0))]);
         cluster.sleep(secs(5));
         cluster.nodes().for_each(|node| cluster.kill(node));
-        cluster.machines[1].wall_skew_ms = DAY_MS;
         (0..2).for_each(|node| cluster.start(node));
         cluster.sleep(secs(10));
+        cluster.machines[1].wall_skew_ms = DAY_MS;
+        cluster.sleep(secs(2));
         (0..2).for_each(|node| _ = cluster.call(node, share.clone()));
         crate::time_to_write(cluster, 0, "front-plain");
         let mut own = cluster.write("front-own", Some(100));
