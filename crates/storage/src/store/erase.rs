@@ -352,7 +352,7 @@ impl Store {
             Reading::Ready(_) if left.is_done() => Stage::Unpack,
             Reading::Ready(_) if left.needs_listing() && !self.is_stuck() => Stage::Moved(left),
             Reading::Ready(_) => {
-                self.put_off(AWAITS_REPAIR);
+                self.put_off("a damaged value has to be repaired first; see `oncekv status`");
                 Stage::Moved(left)
             }
         }
