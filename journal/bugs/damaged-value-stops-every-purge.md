@@ -1,0 +1,9 @@
+# One damaged value stops every purge, and nothing names it
+
+**Found by** the round's check of the fixes to the operator's tools.
+
+**How it showed.** With one bad byte in `bob/notes` and no intact copy, `purge --prefix ada/` failed after 30 s and left Ada's deleted value. Release 0.7.0 erased it. `purge`, `status` and `verify` named no key to put again or delete.
+
+**Cause.** Since [an earlier fix](purge-passes-over-an-old-drive.md), an erasure takes no step while any blob that waits for repair has blocks.
+
+**Open.** The case is `damaged-value-stops-every-purge`.

@@ -1,0 +1,9 @@
+# An import from SeaweedFS can't end once a folder's marker is deleted
+
+**Found by** the round's check of the fixes to the operator's tools.
+
+**How it showed.** `d/` and `d/x` were imported, and `d/` was deleted at the source. The last import then left `d/` out and kept the bucket locked, where release 0.7.0 removed it. With versioning, so did an object `a` that had made way for `a/b`.
+
+**Cause.** `ask_for` takes a `HEAD` that gets 200 for proof of an object, and SeaweedFS answers so for a directory.
+
+**Open.** The case is `import-keeps-a-deleted-folder-marker`.
