@@ -142,13 +142,13 @@ impl Options {
     fn fill_stream(&self, cluster: &Cluster, out: File) -> Result<Summary> {
         let job = self.job(cluster)?;
         let mut pipe = Pipe::new(packed(&job, out));
-        retrying_scan(&job, USE_PARTS, || pipe.attempt(|out| write_archive(&job, out)))
+        retrying_scan(&job, &Default::default(), USE_PARTS, || pipe.attempt(|out| write_archive(&job, out)))
     }
 
     /// An archive is one scan, so it is begun again if a purge or a node's failure ends that.
     fn fill_file(&self, cluster: &Cluster, mut out: File) -> Result<Summary> {
         let job = self.job(cluster)?;
-        retrying_scan(&job, USE_PARTS, || {
+        retrying_scan(&job, &Default::default(), USE_PARTS, || {
             out.set_len(0)?;
             out.rewind()?;
             write_archive(&job, packed(&job, &out))

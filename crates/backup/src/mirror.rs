@@ -1,7 +1,11 @@
 //! The `mirror` command. `oncekv-copy` does the work, and this says how that goes.
 
-use crate::site::{Http, site};
-use anyhow::{Context, Result, anyhow, bail};
+use crate::{
+    probe::name_unreadable,
+    site::{Http, site},
+    threads::run_blocking,
+};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use oncekv_command::{
     connect::Cluster,
     output::{bytes, counted, warn},
@@ -71,8 +75,8 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let target = cluster.other_site(self.to.clone(), self.to_token_file.clone(), self.to_ca.clone())?;
-        let target = site(&target, &self.prefix, "the target")?;
+        let other = cluster.other_site(self.to.clone(), self.to_token_file.clone(), self.to_ca.clone())?;
+        let target = site(&other, &self.prefix, "the target")?;
         if self.promote {
             return self.promote(&target, cluster).await;
         }
@@ -88,13 +92,18 @@ impl Options {
             let progress = target.progress().await?.context("this prefix has never been mirrored to the target")?;
             return cluster.report(Report::of(progress), format_args!("The target {}", describe(&progress)));
         }
+        // Once the target has taken over, a switch that is run again must go on to its end.
+        if self.switch && target.settings().await?.copy_of.is_some() {
+            check_readable(&other, &target).await.context("nothing was switched")?;
+        }
         let (source_name, target_name) = (cluster.endpoints()[0].clone(), self.to[0].clone());
         let options =
             oncekv_copy::Options { jobs: self.jobs.get().into(), source_name, target_name, ..Default::default() };
         let reporter = Rc::new(Reporter::new(cluster));
         let listener = reporter.clone();
-        let mirror =
-            Mirror::new(site(cluster, &self.prefix, "the source")?, target, options, move |event| listener.take(event));
+        let mirror = Mirror::new(site(cluster, &self.prefix, "the source")?, target.clone(), options, move |event| {
+            listener.take(event)
+        });
         let result = tokio::select! {
             result = self.mirror(&mirror, &reporter) => result,
             error = reporter.until_unheard() => Err(error),
@@ -102,7 +111,8 @@ impl Options {
         if reporter.reported_at.get().is_some() {
             let _or_the_others_wait = tokio::time::timeout(LEAVES_WITHIN, mirror.leave()).await;
         }
-        result
+        result?;
+        if self.once { check_readable(&other, &target).await } else { Ok(()) }
     }
 
     async fn promote(&self, target: &Site<Http>, output: &Cluster) -> Result<()> {
@@ -168,6 +178,19 @@ impl Options {
             result => result.map_err(Into::into).and(written),
         }
     }
+}
+
+/// A mirror compares rows, and a row outlives the bytes that a dead drive has taken.
+async fn check_readable(target: &Cluster, site: &Site<Http>) -> Result<()> {
+    let (client, site) = (target.client.clone(), site.clone());
+    let count = run_blocking(move || name_unreadable(&client, &site, client.scan(site.prefix()))).await?;
+    ensure!(
+        count == 0,
+        "the target can't read {}. Promote it, destroy those there with `oncekv rm KEY --version VERSION`, and run the mirror with \
+         --once --resume --overwrite --yes",
+        counted(count, "value")
+    );
+    Ok(())
 }
 
 fn report_promotion(output: &Cluster, Promotion { progress, is_whole }: Promotion, more: &str) -> Result<()> {

@@ -203,7 +203,8 @@ impl Worker<'_> {
                 "The parts are saved, and only the changes since are left. Run the command again when less is being overwritten"
             }
         };
-        match self.holding(&claim, || retrying_scan(self.job, advice, save)) {
+        let span = self.plan.parts.get(number).map(|part| part.span.clone()).unwrap_or_default();
+        match self.holding(&claim, || retrying_scan(self.job, &span, advice, save)) {
             // Whoever has taken over has deleted what we were writing.
             Err(_) if self.repository.has(&self.claim_name(number, generation + 1)).unwrap_or(false) => Ok(()),
             // So that nobody has to wait for it to lapse.

@@ -1,7 +1,9 @@
-//! Says so when a backup fails because nodes end its scans for their space. A stream that breaks off can't tell why.
+//! Says so when a backup fails because nodes end its scans for their space, or can't read a value. A stream that breaks off can't tell why.
 
 use crate::{
+    probe::name_unreadable,
     save::Job,
+    span::Span,
     threads::{may_pass, retrying, wait},
 };
 use anyhow::{Result, anyhow};
@@ -16,8 +18,8 @@ pub fn scans_ended(status: &ClusterStatus) -> u64 {
     status.nodes.iter().filter_map(|node| node.metrics.disk.scans_ended_for_space_total).sum()
 }
 
-/// [`retrying`], for `work` that scans.
-pub fn retrying_scan<T>(job: &Job, advice: &str, mut work: impl FnMut() -> Result<T>) -> Result<T> {
+/// [`retrying`], for `work` that scans the span.
+pub fn retrying_scan<T>(job: &Job, span: &Span, advice: &str, mut work: impl FnMut() -> Result<T>) -> Result<T> {
     let (mut ended, mut ended_attempts) = (job.scans_ended_before, 0);
     let outcome = retrying(|| match work() {
         Err(error) if may_pass(&error) => {
@@ -27,5 +29,11 @@ pub fn retrying_scan<T>(job: &Job, advice: &str, mut work: impl FnMut() -> Resul
         }
         outcome => Ok(outcome),
     });
-    outcome.flatten().map_err(|error| if ended_attempts > 0 { anyhow!("{error:#}. {CAUSE}. {advice}") } else { error })
+    outcome.flatten().map_err(|error| match error {
+        _ if ended_attempts > 0 => anyhow!("{error:#}. {CAUSE}. {advice}"),
+        _ if may_pass(&error) && name_unreadable(&job.client, &job.site, job.scan(span)).is_ok_and(|count| count > 0) => {
+            anyhow!("{error:#}. Destroy the unreadable versions that are named above, with `oncekv rm KEY --version VERSION`")
+        }
+        _ => error,
+    })
 }

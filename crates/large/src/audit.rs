@@ -96,6 +96,7 @@ impl Large {
     }
 
     /// The same, for a value of any size. It reads the bytes, since a row or a piece may be there and have no intact copy.
+    /// A row that has gone lacks nothing.
     pub async fn try_row(
         &self,
         key: &Key,
@@ -115,9 +116,9 @@ impl Large {
                         return Ok(Finding::WholeUpTo(version, offset));
                     }
                 }
-                return Ok(Finding::Whole);
+                break;
             }
-            Ok(Finding::Broken)
+            Ok(Finding::Whole)
         };
         read.await.or_else(|error| if error == Error::Unreadable { Ok(Finding::Broken) } else { Err(error) })
     }

@@ -15,7 +15,6 @@ use crate::{
     archive::{Saved, Value},
     chain::Place,
     listing::{self, Line, Lookup, is_among_versions},
-    probe::row_of,
     site::Http,
     threads::{retrying_as, wait},
 };
@@ -23,10 +22,7 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use oncekv_api::NULL_ID;
 use oncekv_client::{Entry, Record};
-use oncekv_command::{
-    output::warn,
-    transfer::{Totals, Uploads},
-};
+use oncekv_command::transfer::{Totals, Uploads};
 use oncekv_copy::Feed;
 use oncekv_types::Span;
 use std::{
@@ -191,15 +187,8 @@ impl Among<'_> {
         let equal = batch
             .iter()
             .filter_map(|(saved, _)| present.get(&saved.key)?.iter().find(|it| it.version == saved.version));
-        let equal = Vec::from_iter(equal);
-        let rows: Vec<_> = equal.iter().copied().map(row_of).try_collect()?;
-        let mut found = HashSet::new();
-        for at in self.job.probe.unreadable(&rows)? {
-            let Record { key, version, .. } = equal[at];
-            warn(format_args!("This cluster can't read the version {version} of {key:?}"));
-            found.insert((key.clone(), version.clone()));
-        }
-        Ok(found)
+        let found = self.job.probe.name(&Vec::from_iter(equal))?;
+        Ok(found.into_iter().map(|it| (it.key.clone(), it.version.clone())).collect())
     }
 
     /// The rows that readers see, of those of the keys that have any.

@@ -8,7 +8,7 @@ use super::{
 use crate::{
     archive::Value,
     listing::{Line, Walk},
-    probe::row_of,
+    probe::{is_page_start, row_of},
     span::Span,
     threads::wait,
 };
@@ -38,15 +38,13 @@ pub fn refuse_losses(job: &Job, are_given_up: bool) -> Result<()> {
     // No scan would stay open while the archives are read.
     while let Some(first) = start.take() {
         let scan = job.client.scan(into).start(&first).versions().modified_given().attributes();
-        let (mut scanner, mut doubted, mut greatest) = (wait(scan.read_ahead())?, Doubted::new(), first);
+        let (mut scanner, mut doubted, mut before) = (wait(scan.read_ahead())?, Doubted::new(), first);
         while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
-            if record.key > greatest {
-                if doubted.len() >= MOST_COMPARED && !record.key.contains('\0') {
-                    start = Some(record.key);
-                    break;
-                }
-                greatest.clone_from(&record.key);
+            if doubted.len() >= MOST_COMPARED && is_page_start(&record, &before) {
+                start = Some(record.key);
+                break;
             }
+            before.clone_from(&record.key);
             let key = job.names.original(&record.key);
             let lines = lookups[usize::from(record.order.is_some())].lines_of(key.clone())?;
             if record.deleted || lines.iter().any(|line| line.version.as_ref() == Some(&record.version)) {

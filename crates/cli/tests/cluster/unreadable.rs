@@ -3,6 +3,7 @@
 use crate::{
     harness::{Cluster, until},
     http::kv,
+    mirror::mirror,
     restored_histories::{back_up, sites},
 };
 use oncekv_types::MAX_VALUE_BYTES;
@@ -78,4 +79,41 @@ fn a_standby_that_is_given_its_chain_again_gets_its_unreadable_values_and_versio
     standby.run(&line).text();
     check(&standby, 0);
     back_up(&standby, "2.tar");
+}
+
+/// Destroys the versions that a command has named.
+fn destroy_named(site: &Cluster, said: &str) {
+    for line in said.lines().filter(|line| line.contains("an intact copy of the") && line.ends_with('"')) {
+        let words = Vec::from_iter(line.rsplit(' '));
+        site.run(&format!("rm {} --version {}", words[0].trim_matches('"'), words[2])).text();
+    }
+}
+
+#[test]
+fn a_backup_names_the_unreadable_versions_that_stop_it() {
+    let mut site = Cluster::start(SMALL);
+    site.run("rule set --all --history").text();
+    load(&site, 0);
+    replace_drive(&mut site);
+    (0..KEYS).for_each(|number| _ = site.node(1).put(&key(number), "later"));
+    let ran = site.run("backup '' 1.tar --timeout 1s");
+    ran.fails_with(r#"of "docs/01""#);
+    destroy_named(&site, &ran.err);
+    back_up(&site, "1.tar");
+}
+
+#[test]
+fn no_mirror_calls_a_target_caught_up_or_switches_to_it_while_it_has_unreadable_values() {
+    let ([source], mut target) = (sites(), Cluster::start(SMALL));
+    load(&source, 0);
+    mirror(&source, &target, "--once").text();
+    replace_drive(&mut target);
+    mirror(&source, &target, "--switch").fails_with("nothing was switched");
+    source.node(1).put("unlocked", "1");
+    let ran = source.run(&format!("mirror '' --to {} --once", target.endpoint()));
+    ran.fails_with(r#"of "docs/01""#);
+    mirror(&source, &target, "--promote").text();
+    destroy_named(&target, &ran.err);
+    mirror(&source, &target, "--once --resume --overwrite --yes").text();
+    check(&target, 0);
 }
