@@ -344,12 +344,19 @@ impl CatchUp {
                 listed.retain(|(name, _)| *name < end);
                 next = Some(end);
             }
-            let adds_row = |view: &View, (name, _): &(Bytes, _)| Ok(rows::get(view, kind, name)?.is_none());
-            let listed = self.those_that_fit(copy, listed, adds_row).await?;
-            self.cx.with(|replicas, env| match new_only {
-                true => copy.target.add_rows(replicas, env, kind, listed),
-                false => copy.target.adopt_rows(replicas, env, kind, (&start, next.as_ref()), listed),
-            })?;
+            // With long keys, a whole page may be more than the index has room for.
+            let steps = in_steps_of(&self.cx, listed, |(name, row)| name.len() + minicbor::len(row));
+            let (mut steps, mut start) = (steps.into_iter().peekable(), start);
+            while let Some(step) = steps.next() {
+                let end = steps.peek().map(|following| following[0].0.clone()).or_else(|| next.clone());
+                let adds_row = |view: &View, (name, _): &(Bytes, _)| Ok(rows::get(view, kind, name)?.is_none());
+                let step = self.those_that_fit(copy, step, adds_row).await?;
+                self.cx.with(|replicas, env| match new_only {
+                    true => copy.target.add_rows(replicas, env, kind, step),
+                    false => copy.target.adopt_rows(replicas, env, kind, (&start, end.as_ref()), step),
+                })?;
+                start = end.unwrap_or_default();
+            }
             from = next;
         }
         Ok(())
@@ -388,6 +395,13 @@ fn takes_room(view: &View, (key, item): &Difference) -> Result<bool> {
 
 /// There is at least one.
 pub(super) fn in_steps<T>(cx: &Cx, changes: Vec<T>, row: fn(&T) -> (&Key, Option<&Item>)) -> Vec<Vec<T>> {
+    in_steps_of(cx, changes, |change| {
+        let (key, item) = row(change);
+        key.raw().len() + item.map_or(0, row_bytes)
+    })
+}
+
+fn in_steps_of<T>(cx: &Cx, changes: Vec<T>, size_bytes: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
     let step_bytes = cx.env(|env| env.least_step_bytes()) as usize;
     let (mut steps, mut step, mut bytes) = (Vec::new(), Vec::new(), 0);
     for change in changes {
@@ -395,8 +409,7 @@ pub(super) fn in_steps<T>(cx: &Cx, changes: Vec<T>, row: fn(&T) -> (&Key, Option
             steps.push(std::mem::take(&mut step));
             bytes = 0;
         }
-        let (key, item) = row(&change);
-        bytes += key.raw().len() + item.map_or(0, row_bytes);
+        bytes += size_bytes(&change);
         step.push(change);
     }
     steps.push(step);

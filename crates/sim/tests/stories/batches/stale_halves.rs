@@ -4,7 +4,8 @@ use super::{applied, batch, key, rename};
 use crate::{elect, fill, members, route, tell, time_to_write, version};
 use oncekv_service::Response;
 use oncekv_sim::{Cluster, Load, Shape, secs};
-use oncekv_wire::Message;
+use oncekv_types::RangeId;
+use oncekv_wire::{Body, GroupMessage, Message};
 
 fn rename_now(cluster: &mut Cluster, via: usize, from: &str, to: &str) {
     let moved = rename(cluster, from, to);
@@ -40,8 +41,12 @@ fn a_catch_up_revives_no_key_that_its_leader_s_node_has_beyond_the_range() {
             let [lower, upper] = ["!", "z/draft"].map(|name| route(cluster, &key(name)).range.id);
             assert_ne!(lower, upper);
 
-            cluster.script.censor = Some(Box::new(move |_, to, message| {
-                to == late && matches!(message, Message::Group(message) if message.range == upper)
+            cluster.script.censor = Some(Box::new(move |from, to, message| {
+                let Message::Group(GroupMessage { range, body, .. }) = message else { return false };
+                // If it ran placement, it could order itself to hand over, and no script would see that.
+                let stands_for_placement =
+                    from == late && *range == RangeId::SYSTEM && matches!(body, Body::Vote { .. });
+                (to == late && *range == upper) || stands_for_placement
             }));
             cluster.start(late);
             cluster.sleep(secs(5));
