@@ -6,4 +6,6 @@
 
 **Cause.** Since [an earlier fix](purge-passes-over-an-old-drive.md), an erasure takes no step while any blob that waits for repair has blocks.
 
-**Open.** The case is `damaged-value-stops-every-purge`.
+**Fix.** An erasure waits for the repair, and then erases all else. It fails at its end, and names the key.
+
+**Test.** `a_purge_erases_all_else_before_it_names_a_value_that_nobody_repairs`.

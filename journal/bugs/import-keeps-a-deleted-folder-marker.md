@@ -6,4 +6,8 @@
 
 **Cause.** `ask_for` takes a `HEAD` that gets 200 for proof of an object, and SeaweedFS answers so for a directory.
 
-**Open.** The case is `import-keeps-a-deleted-folder-marker`.
+**Fix.** An empty answer for a name that ends in `/` counts for no object, if the listing lacks it.
+
+**Test.** `a_deleted_object_with_a_folder_s_name_goes_though_the_source_still_answers_for_the_folder`.
+
+**Open.** In a versioned bucket, a destroyed object `a` that has made way for `a/b` still keeps the bucket locked. The command says so.
