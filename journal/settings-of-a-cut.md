@@ -19,4 +19,6 @@ The stored settings are notes of the prefix with a zero byte added. So no listin
 
 **`--install-now`** gives rows of several states. The first idea was to install the latest settings with them, but that repeats the first bug for the rows that have not arrived. So each change is merged into the staged settings, and the more lenient side wins.
 
+**A wrong guess.** The first version took the old settings back under the very version of the plan under which another process had written ahead. That process could then still seal, with the old settings in place. The simulator found it in 78 runs of two sites, as a promoted bucket that had lost its versioning. Now whoever writes due settings changes the plan first.
+
 **What is left.** The two reads around a cut compare the rules' serial, but buckets have none. A policy that is changed and changed back between those reads goes unseen. That needs a mirror that stalls on both sides of its cut.

@@ -11,4 +11,4 @@ and said that it was whole. It deleted the contract, and served the object to an
 
 **Cost.** A round has one more request to the source, before its cut. A change of settings takes a few more writes of notes. A policy that changes is absent at the target while that round's rows are installed.
 
-**Test.** The first three of `cli/tests/cluster/mirror/settings.rs`. The model of two sites now also compares the rules of a promoted mirror.
+**Test.** The first four of `cli/tests/cluster/mirror/settings.rs`. The model of two sites now also compares the rules of a promoted mirror.

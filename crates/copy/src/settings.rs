@@ -29,12 +29,14 @@ impl<T: Transport> Site<T> {
         own: &CopySettings,
         wanted: &CopySettings,
     ) -> Result<Option<DueSettings>> {
-        let (mut due, early) = (plan.note.due_settings, without_changed_policies(wanted.clone(), own));
+        let (mut due, early) =
+            (plan.note.due_settings.map(|due| due.id), without_changed_policies(wanted.clone(), own));
         let is_new = due.is_none() && content_digest(own) != content_digest(wanted);
         if is_new {
             let own = CopySettings { inherits_here: wanted.inherits_here, ..own.clone() };
-            due = Some(DueSettings { id: self.store(&plan.note, &own).await?, follows_rows: true });
+            due = Some(self.store(&plan.note, &own).await?);
         }
+        let due = due.map(|id| DueSettings { id, follows_rows: true });
         // So the next round writes them too, if this write is late.
         self.revise(plan, |plan| (plan.due_settings, plan.settings) = (due, None)).await?;
         if let Err(error) = self.set_settings(&early, plan.version).await {
@@ -54,6 +56,10 @@ impl<T: Transport> Site<T> {
         let Some(due) = plan.note.due_settings.filter(|due| are_rows_installed || !due.follows_rows) else {
             return Ok(());
         };
+        if due.follows_rows {
+            // Otherwise a process that has written ahead could still seal, after this had taken its settings back.
+            self.revise(plan, |plan| plan.due_settings = Some(DueSettings { follows_rows: false, ..due })).await?;
+        }
         // `recover` may have taken them, or the lock.
         let is_lost = match self.load(due.id).await? {
             Some(settings) => match self.set_settings(&settings, plan.version).await {

@@ -39,6 +39,14 @@ fn hold(relay: &Relay, words: &'static str, then: fn() -> Verdict) -> (mpsc::Rec
     (told, release)
 }
 
+/// The same, for the answer to the next write of settings.
+fn hold_answer(relay: &Relay) -> (mpsc::Receiver<()>, mpsc::Sender<()>) {
+    let ((tell, told), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let wait = move || (_ = tell.send(()), _ = released.recv()).1;
+    before_next(relay, SETTINGS, || Verdict::PauseAfter(1, Box::new(wait)));
+    (told, release)
+}
+
 fn with_contract(source: &Cluster) {
     source.run("rule set tmp/ --expire 30d").text();
     assert_eq!(bucket(source, "PUT"), 200);
@@ -94,9 +102,7 @@ fn a_promotion_takes_back_the_settings_of_a_mirror_or_a_restore_that_died_before
         let before = rules(&source);
         source.run(&copy(0)).text();
         tidy_up(&source);
-        let ((tell, told), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
-        let wait = move || (_ = tell.send(()), _ = released.recv()).1;
-        before_next(&relay, SETTINGS, || Verdict::PauseAfter(1, Box::new(wait)));
+        let (told, release) = hold_answer(&relay);
         let process = Running(source.command(&copy(1)).spawn().unwrap());
         until("the settings are written", || told.try_recv().is_ok());
         assert_eq!(rules(&target), rules(&source));
@@ -104,6 +110,23 @@ fn a_promotion_takes_back_the_settings_of_a_mirror_or_a_restore_that_died_before
         assert!(!is_public(&target), "the deleted object is public");
         assert_is_from_before(&target, &before);
     }
+}
+
+#[test]
+fn a_mirror_that_has_stalled_seals_nothing_once_another_has_taken_its_settings_back() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    with_contract(&source);
+    let [first, second] = ["first.log", "second.log"].map(|log| {
+        let (told, release) = hold_answer(&relay);
+        let process = Running::start(&source, &target, log);
+        until("its settings are written", || told.try_recv().is_ok());
+        process.signal(Signal::STOP);
+        (process, release)
+    });
+    drop((second, first.1));
+    first.0.signal(Signal::CONT);
+    until("the rows are installed", || values(&target, ["tmp/contract"]) == ["private"]);
+    assert_eq!(rules(&target), rules(&source));
 }
 
 #[test]
