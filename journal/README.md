@@ -70,7 +70,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [A salvage that fits in the reserve](salvage-in-the-reserve.md) | Sums in buckets find the few rows that have to be written |
 | [Unseen damage](unseen-damage.md) | `verify` covers all that a restart needs, and deleted files are copied back |
 | [Gaps](gaps.md) | A range stops when most of its journals have lost synced entries |
-| [Damaged bases](damaged-bases.md) | The first delta waits until every member has its base |
+| [Damaged bases](damaged-bases.md) | A delta needs a base that every member has, or that a majority has just checked |
 
 ## Replication
 
@@ -110,6 +110,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Lost zones](lost-zones.md) | When a repair waits for the operator, how full it may make a disk, and hot ranges meanwhile |
 | [Losing a zone at the peak](zone-cut.md) | Separate machines in three zones, of which one is cut off under load |
 | [Pacing](pacing.md) | Queues and copies follow the disk's measured speed. Its figures are of release 0.1.0, and **superseded** |
+| [Copies from a late source](copy-windows.md) | A window for each peer, which grows while chunks spend their time there |
 | [Catching up under load](catch-up-pace.md) | A node that is behind gets all spare speed, and leads nothing |
 | [Repair in an hour](repair-pace.md) | Senders get slots by what they owe, receivers a third of their clients' writes, and peers are gathered afterwards |
 | [The time left](estimates.md) | Leaders count the bytes that a member has missed |
@@ -120,6 +121,8 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The scheduler](scheduler.md) | What is refused in an overload, who goes next, how bulk work is paced, and a hand-over at a stall |
 | [Large beside small](large-beside-small.md) | A burst of large values is spaced, and written in pieces ahead of its entries |
 | [Rations](rations.md) | How an import or large values are kept out of the disks' queues |
+| [Moves that end, and placement that rests](moves-and-rest.md) | A split goes before any move. Leaders move for a short strain, and replicas only for a lasting one |
+| [A sudden load on 48 machines](sudden-load.md) | No client is late after 10 s at the target's rate. At twice that, some still stay behind |
 | [A first load](first-load.md) | One range splits into many at once, and queues form in clients |
 | [Hot values](hot-values.md) | Nodes and the client keep a much read value, and check only its version |
 | [Brief keys](brief-keys.md) | A plain put can be sent again, and only a resend leaves a receipt |
