@@ -250,7 +250,7 @@ impl Store {
             Stage::Synced | Stage::Ended => {
                 let left = "a file of dead values could not be removed; see the node's log, and restart it";
                 let unrepaired = self.erasure.unrepaired.take().map(|key| {
-                    let key = key.client_key();
+                    let key = key.client_key().name().into_owned();
                     format!("a value or a kept version of {key:?} is damaged, and its blocks may hold older ones; replace or destroy it")
                 });
                 self.erasure.failure = self.space.has_left_files().then(|| left.into()).or(unrepaired);

@@ -713,7 +713,7 @@ fn a_purge_erases_all_else_before_it_names_a_value_that_nobody_repairs() {
     node.rig.reopen().unwrap();
     node.wait(1);
     assert_eq!((node.rig.read([damaged.clone()]), node.count_on_drives(&dead)), (vec![None], 1));
-    assert!(matches!(node.purge(), Erasing::Failed(why) if why.contains(&format!("{:?}", damaged.key))));
+    assert!(matches!(node.purge(), Erasing::Failed(why) if why.contains(&format!("{:?}", damaged.key.name()))));
     assert_eq!(node.count_on_drives(&dead), 0);
 }
 
