@@ -22,6 +22,7 @@ These were reasoned, not measured.
 - One pass at the end was to do. But the pieces of a large value are collected ten seconds after its names are found to lack it, so those get a pass after each range.
 - Versions alone were to tell whether a move had arrived. But a restart replays one range after another, and may come to the old name when the new one has been deleted again. The value would
   have come back. So a node remembers the last 50,000 or more versions that batches have brought it (`node/replicas/arrivals.rs`).
+- The value was to reach the command in a get's answer. As JSON that has no bytes, so the file was empty, and only a run of the real programs showed it. It now comes in parts, and its checksum is checked.
 - `trail.rs` was to go. It guesses nothing, and still finds the names that a node must have before it frees a value. What went is the choice of names, and the early applying of logs.
 
 ## Ended batches

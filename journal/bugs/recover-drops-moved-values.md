@@ -9,7 +9,7 @@ taken. Or a leader with a fast clock had stamped an earlier write of the new nam
 
 **Fix.** [A value stays until it has a name or a file](../strays.md). Only a version shows that a move has arrived. `recover` puts the value under a free name by an ordinary conditional put.
 
-**Cost.** A value that was moved and then saved is retained for a second or two more often. A value that was deleted under its new name just before the loss may come back, and is reported.
+**Cost.** A survivor that is full keeps such a value nameless until it has room for a put. A value that was moved and then saved is retained for a second or two more often. A value that was deleted under its new name just before the loss may come back, and is reported.
 
 **Tests.** In `batches/missed.rs`: `…_in_a_range_that_needs_no_recovery`, `…_is_saved_if_its_old_name_is_taken`, the two about clocks, and `a_value_whose_names_are_both_taken_…`.
 `--missed-moves` no longer excuses a loss for a name that is taken.

@@ -63,9 +63,8 @@ pub async fn settle_all<E: From<String>>(
         }
         rounds += 1;
         for (stray, nodes) in give_names(&mut ask, held, &mut take).await? {
-            let read = Request::Strays { node: nodes[0], step: StrayStep::Read(stray.id.clone()) };
-            if let Some(Ok(Response::Found { item, value: Some(value) })) = ask(vec![read]).await?.pop() {
-                take(&stray, Fate::Nameless(item.into(), value))?;
+            if let Some((item, value)) = read(&mut ask, nodes[0], &stray).await? {
+                take(&stray, Fate::Nameless(item, value))?;
                 ask(drops(&stray, &nodes)).await?;
             }
         }
@@ -115,6 +114,24 @@ async fn give_names<E>(
         ask(needless).await?;
     }
     Ok(nameless)
+}
+
+/// `None` unless all of the value has come, and has its checksum.
+async fn read<E>(
+    ask: &mut impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
+    node: NodeId,
+    stray: &Stray,
+) -> Result<Option<(Box<Item>, Value)>, E> {
+    let mut bytes = Vec::new();
+    loop {
+        let request = Request::Strays { node, step: StrayStep::Read(stray.id.clone(), bytes.len() as u32) };
+        let Some(Ok(Response::StrayBytes(item, part))) = ask(vec![request]).await?.pop() else { return Ok(None) };
+        bytes.extend(&part);
+        if part.is_empty() || bytes.len() as u64 >= item.size_bytes() {
+            let value = Value::new(bytes.into());
+            return Ok((value.fingerprint() == item.fingerprint).then_some((item, value)));
+        }
+    }
 }
 
 fn drops(stray: &Stray, nodes: &[NodeId]) -> Vec<Request> {

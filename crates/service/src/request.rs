@@ -435,6 +435,9 @@ pub enum Response {
     Setbacks(#[n(0)] Setbacks),
     #[n(180)]
     Strays(#[n(0)] crate::Strays),
+    /// A part of its value. The command gets this as JSON, in which a [`Value`] has no bytes.
+    #[n(181)]
+    StrayBytes(#[n(0)] Box<Item>, #[cbor(n(1), with = "minicbor::bytes")] Vec<u8>),
     #[n(30)]
     Table(#[n(0)] TableReport),
     #[n(50)]

@@ -52,9 +52,9 @@ pub enum StrayStep {
         #[n(1)]
         name: Key,
     },
-    /// `Found`, or `Absent`.
+    /// `StrayBytes` from this offset on, or `Absent`.
     #[n(2)]
-    Read(#[n(0)] Key),
+    Read(#[n(0)] Key, #[n(1)] u32),
     /// `Done`. **Loses the value.**
     #[n(3)]
     Drop(#[n(0)] Key),

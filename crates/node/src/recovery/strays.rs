@@ -19,15 +19,17 @@ use std::{sync::Arc, time::Duration};
 
 /// They are judged at once, so a page takes no longer than one wait for a range.
 const JUDGED_IN_A_PAGE: usize = 64;
+const PART_BYTES: usize = 128 << 10;
 const MOVES_END_WITHIN: Duration = Duration::from_secs(2);
 
 pub async fn serve(sources: Sources<'_>, forwarder: &Arc<Forwarder>, step: StrayStep) -> Served<Response> {
     let Sources { cx, router, .. } = sources;
     let id = match step {
         StrayStep::List { from, only_large } => return list(cx, router, from, only_large).await.map(Response::Strays),
-        StrayStep::Read(id) => {
-            let found = read(&sources, &id).await?;
-            return Ok(found.map_or(Response::Absent, |(item, value)| Response::Found { item, value: Some(value) }));
+        StrayStep::Read(id, offset_bytes) => {
+            let Some((item, value)) = read(&sources, &id).await? else { return Ok(Response::Absent) };
+            let part = value.bytes().iter().skip(offset_bytes as usize).take(PART_BYTES);
+            return Ok(Response::StrayBytes(item.into(), part.copied().collect()));
         }
         StrayStep::Give { id, name } => {
             let Some((Item { attributes, fingerprint, .. }, value)) = read(&sources, &id).await? else {

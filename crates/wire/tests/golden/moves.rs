@@ -41,7 +41,7 @@ fn the_steps_for_strays_keep_their_bytes() {
     golden.variants([
         StrayStep::List { from: key(), only_large: true },
         StrayStep::Give { id: Key::END, name: key() },
-        StrayStep::Read(key()),
+        StrayStep::Read(key(), 1),
         StrayStep::Drop(key()),
     ]);
     insta::assert_snapshot!(golden);

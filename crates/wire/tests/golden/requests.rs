@@ -132,7 +132,7 @@ fn requests() {
         Request::PollCheck { node, check: UNIQUE, series: None },
         Request::Replicas { node },
         Request::ApplyLog { node, range: descriptor().id },
-        Request::Strays { node, step: oncekv_service::StrayStep::Read(key()) },
+        Request::Strays { node, step: oncekv_service::StrayStep::Read(key(), 1) },
         Request::ForceRange { node, range: descriptor(), survivors: None },
         Request::GetWithin { key: key(), room_bytes: 1, range: None },
         Request::RequireFormat(Format(3)),
@@ -298,6 +298,7 @@ fn answers() {
         Response::ClocksLeapt(6),
         Response::HasMoved,
         Response::Strays(crate::moves::strays()),
+        Response::StrayBytes(item().into(), vec![1, 2]),
         Response::Copies(oncekv_service::KnownCopies {
             serial: 1,
             prefixes: vec!["a".into()],
