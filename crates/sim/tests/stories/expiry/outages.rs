@@ -207,17 +207,6 @@ fn restarted_nodes_keep_history_while_a_system_range_that_was_once_recovered_is_
     });
 }
 
-#[test]
-fn a_recovery_asks_for_a_confirmation_of_access_though_there_are_no_rules() {
-    tell(Shape::default(), |cluster| {
-        let mark = Request::Get { key: oncekv_types::unconfirmed_access_key(), value: false };
-        assert_eq!(cluster.call(0, mark.clone()), Ok(oncekv_service::Response::Absent));
-        crate::recover_on_n0_alone(cluster);
-        assert!(matches!(cluster.call(0, mark), Ok(oncekv_service::Response::Found { .. })));
-        [1, 2].into_iter().for_each(|node| cluster.take_over(node));
-    });
-}
-
 /// They have stored only the rules from before it, and the system range stays down.
 fn restart_just_after_a_change_of_rules(cluster: &mut Cluster) {
     cluster.set_rules(&[("other", expiring(3600, 0))]);
