@@ -207,6 +207,18 @@ fn restarted_nodes_keep_history_while_a_system_range_that_was_once_recovered_is_
     });
 }
 
+#[test]
+fn a_recovery_asks_for_a_confirmation_of_access_though_there_are_no_rules() {
+    use oncekv_types::{Condition, Outcome, Write, unconfirmed_access_key};
+    tell(Shape::default(), |cluster| {
+        crate::recover_on_n0_alone(cluster);
+        let unless_marked = Write::new(unconfirmed_access_key(), Change::Delete, Condition::absent());
+        let answer = cluster.call(0, Request::Write(unless_marked));
+        assert!(matches!(answer, Ok(oncekv_service::Response::Written(Outcome::ConditionFailed { .. }))), "{answer:?}");
+        [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+    });
+}
+
 /// They have stored only the rules from before it, and the system range stays down.
 fn restart_just_after_a_change_of_rules(cluster: &mut Cluster) {
     cluster.set_rules(&[("other", expiring(3600, 0))]);
