@@ -209,11 +209,12 @@ fn restarted_nodes_keep_history_while_a_system_range_that_was_once_recovered_is_
 
 #[test]
 fn a_recovery_asks_for_a_confirmation_of_access_though_there_are_no_rules() {
+    use oncekv_types::{Condition, Outcome, Write, unconfirmed_access_key};
     tell(Shape::default(), |cluster| {
-        let mark = Request::Get { key: oncekv_types::unconfirmed_access_key(), value: false };
-        assert_eq!(cluster.call(0, mark.clone()), Ok(oncekv_service::Response::Absent));
         crate::recover_on_n0_alone(cluster);
-        assert!(matches!(cluster.call(0, mark), Ok(oncekv_service::Response::Found { .. })));
+        let unless_marked = Write::new(unconfirmed_access_key(), Change::Delete, Condition::absent());
+        let answer = cluster.call(0, Request::Write(unless_marked));
+        assert!(matches!(answer, Ok(oncekv_service::Response::Written(Outcome::ConditionFailed { .. }))), "{answer:?}");
         [1, 2].into_iter().for_each(|node| cluster.take_over(node));
     });
 }
