@@ -39,9 +39,14 @@ Runs differ more than most rules do. In those marked *, tests or a compiler shar
 | Splits first, late learners, and no hand-over after a stall * | 128 and 116 | 276 and 14 | 8; 5 and 7 | 20 and 15% | 9 and 13 |
 | Those, lasting strain and the budget * | 42 | 0 | 0 | 2.7% | 8 |
 | All but placement's early start * | 110 | 168 | 13 | 4.4% | 23 |
+| **A release build, with the window for copies and the checks of bases** | | | | | |
+| All | 44 | 0 | 3, 3 and 5 | 3.0% | 3 |
+| All but the rule for hand-overs | 43 | 0 | 3 and 4 | 3.7% | 40 |
+| All but those for strain and backlog | 39 | 0 | 0 | 3.6% | 2 |
 
 Every run with a failure had a standstill of 5 s or more, which is how we found its second cause. All three also had the rule for hand-overs, but the longest standstill came without it.
-Nodes still hand over by themselves for stalls, 20 to 30 ranges a second on these disks, where it was 50. On 48 machines, placement ordered about one hand-over a second.
+With processors to spare, as in the last three, no rule of these shortens the first load. **These small nodes miss the goal of 2%:** a range there is 4% of a node's bytes, and moves for bytes and merges still trickle on after two minutes.
+Nodes still try to hand over by themselves for stalls, 20 to 45 ranges a second on these disks, where it was 50. On 48 machines, placement ordered about one hand-over a second.
 
 ## What failed, or was not built
 
