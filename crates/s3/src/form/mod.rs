@@ -88,7 +88,12 @@ impl S3 {
                     format!("the file's name may add {MAX_KEY_BYTES} bytes to a field"),
                 ));
             }
-            *text = text.replace(FILENAME, file.name()?);
+            let name = match &**field {
+                "redirect" | "success_action_redirect" => encode(file.name()?),
+                "tagging" => file.name()?.replace('&', "&amp;").replace('<', "&lt;"),
+                _ => file.name()?.into(),
+            };
+            *text = text.replace(FILENAME, &name);
         }
         let name =
             fields.get("key").cloned().ok_or_else(|| s3_error!(InvalidArgument, "a form needs the field `key`"))?;
@@ -96,7 +101,7 @@ impl S3 {
             return Err(s3_error!(InvalidArgument, "an object's name can't be empty"));
         }
         caller.remark(format!("a form for {:?}", &name[..name.floor_char_boundary(MAX_KEY_BYTES)]));
-        let sizes = Policy::parse(&fields["policy"])?.check(bucket, &fields, self.store.gate.time_of_day())?;
+        let sizes = Policy::parse(&fields["policy"])?.check(bucket, &fields, self.access.clocks().await)?;
         let redirect = redirect(&fields)?;
         address.refuse_if_ambiguous(&self.store).await?;
 
