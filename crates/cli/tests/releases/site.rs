@@ -78,6 +78,7 @@ impl Site {
         let mut command = Command::new(release.binary());
         command.args(self.cluster.command(line).get_args()).current_dir(self.cluster.path("")).stdin(Stdio::null());
         command.env_clear().env("ONCEKV_ENDPOINT", self.urls());
+        command.env("AWS_ACCESS_KEY_ID", Node::OPEN.0).env("AWS_SECRET_ACCESS_KEY", Node::OPEN.1);
         command
     }
 

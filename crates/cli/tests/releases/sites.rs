@@ -120,6 +120,8 @@ impl Sites {
         }
         let before = self.standby.rows();
         self.standby.upgrade(1);
+        let early = self.standby.run(This, &format!("import s3://bin --into early --from {}", self.standby.urls()));
+        assert!(!early.ok && early.err.contains("finish-upgrade"), "{}", early.err);
         self.standby.finish_upgrade();
         self.standby.rows().assert_same(&before, "the upgraded standby");
 

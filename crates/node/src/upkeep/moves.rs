@@ -89,7 +89,7 @@ pub async fn expire_moves_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
     loop {
         cx.sleep(rest).await;
         let began = cx.now();
-        for span in led_spans(&cx, |own, env| own.stamps().has_moves() && env.short_index_in(own.range()).is_some()) {
+        for span in led_spans(&cx, |own, env| own.stamps().has_moves() && env.has_full_index_in(own.range())) {
             survive(erase_where(&cx, &router, span, async |_| Ok(true), true).await)?;
         }
         rest = LOOK_EVERY.max((cx.now() - began) * REST_FACTOR);
