@@ -10,6 +10,7 @@
 - [Simulated hosts never looked for a peer that had moved](simulated-hosts-missed-a-moved-peer.md)
 - [A simulated `recover` at the second site waited for hours](simulated-recovery-waits-for-front-ends.md)
 - [The soak told only the first of its wrong answers, and excused too much](soak-hides-wrong-answers.md)
+- [Strangers could test names of buckets](strangers-can-test-names-of-buckets.md)
 - [A test of a slow retry stalled its own server](test-of-a-slow-retry-stalls-its-server.md)
 
 ## Mirrors
@@ -21,6 +22,7 @@
 - [One fast clock at the target made the mirror's lag read 0](fast-clock-hides-the-mirrors-lag.md)
 - [After a switch, a prefix's first rule never arrived](first-rule-after-a-switch-never-arrives.md)
 - [A full target never got the deletes that would make room](full-target-gets-no-deletes.md)
+- [A mirror sends a large value to a full target again and again](full-target-is-sent-a-large-value-for-ever.md)
 - [A lost site left moved documents with neither name](lost-site-leaves-moved-keys-nameless.md)
 - [After `recover` of some ranges, each merge made a mirror diverge again](merge-after-recover-stops-a-mirror.md)
 - [A mirror that began in an outage exited, or copied nothing](mirror-begins-in-an-outage.md)
@@ -35,6 +37,7 @@
 - [A healthy mirror had 20 of 100 kept versions](mirror-lacks-kept-versions.md)
 - [A mirror's lag promised writes that the target lacked](mirror-lag-too-small.md)
 - [After `recover` at a mirror's target or a standby, a large value stayed broken](mirror-leaves-a-large-value-broken.md)
+- [A mirror never mends values that its target has lost](mirror-leaves-unreadable-values.md)
 - [A mirror marked one date in a thousand as shared](mirror-marks-a-date-as-shared.md)
 - [A mirror destroyed versions that the target's own rule kept](mirror-misses-the-targets-own-rule.md)
 - [A standby kept a copy with no id once a mirror had replaced it](mirror-names-a-restored-copy.md)
@@ -60,6 +63,7 @@
 - [While new history rules kept coming, a mirror finished no pass](new-rules-stall-a-mirror.md)
 - [An old mirror destroyed a version after `--promote`](old-mirror-destroys-a-version-after-promote.md)
 - [An old mirror set a rule after `--promote`](old-mirror-sets-rule-after-promote.md)
+- [Two mirrors in opposite directions rewrite both sites' rules in every round](opposite-mirrors-rewrite-rules-for-ever.md)
 - [`--promote` succeeded for an ended mirror, while another wrote the same keys](promote-of-an-ended-prefix.md)
 - [A promoted target of a mirror had half of a batch, and documents with no name](promoted-mirror-is-no-state-of-its-source.md)
 - [Switching back to a rebuilt site could erase the older history](rebuilt-site-takes-the-older-history.md)
@@ -67,6 +71,7 @@
 - [After `recover`, a mirror undid a restore](recover-has-the-mirror-undo-a-restore.md)
 - [An edited value that was renamed often stopped all overwrites at a mirror](renamed-edited-value-stalls-a-mirror.md)
 - [A replaced null version stayed at the first site](replaced-null-version-stays-after-a-switch.md)
+- [After a restore, the old mirror locks the site that has taken over](restore-lets-an-old-mirror-lock-the-site-in-use.md)
 - [A waiting `mirror --resume` undid a later `--promote`](resume-undoes-a-later-promote.md)
 - [A reverse mirror removed the first site's own rules](reverse-mirror-removes-own-rules.md)
 - [After a rollback of its source, the mirror destroyed the last copies of versions](rollback-has-the-mirror-destroy-versions.md)
@@ -75,8 +80,10 @@
 - [A switch that had stalled promoted a later copy, and locked the site in use](stalled-switch-promotes-a-later-mirror.md)
 - [After a switch and back, a standby could not get its history again](standby-loses-history-over-a-switch.md)
 - [After a switch, an expiry in a suspended bucket left the sites different](suspended-expiry-after-a-switch.md)
+- [A switch and a switch back destroy a versioned bucket's versions](switch-back-destroys-a-versioned-bucket-s-versions.md)
 - [After a switch back to a rebuilt site, each key became a conflict at its next change](switch-back-to-a-rebuilt-site.md)
 - [A switch of a prefix inside a bucket left both sites locked](switch-inside-a-bucket-locks-both-sites.md)
+- [A switch loses an acknowledged change of a bucket](switch-loses-a-change-of-a-bucket.md)
 - [A switch destroyed a version that only an undone drill had destroyed](switch-repeats-a-drills-destruction.md)
 - [A target erased versions by a rule that its source had lengthened](target-erases-versions-by-an-old-rule.md)
 - [A delete that never left the lost site was undone](unsent-delete-is-undone-after-a-switch.md)
@@ -88,6 +95,7 @@
 
 - [A backup deleted others' files in its folder](backup-deletes-others-files.md)
 - [A backup during an upgrade dropped the boundaries of parts](backup-during-upgrade-drops-parts.md)
+- [A backup had a later policy than its keys](backup-has-a-later-policy.md)
 - [A backup had the rules of another time than its keys](backup-has-rules-of-another-time.md)
 - [A slow backup failed ten times for lack of space, and blamed something else](backup-hides-lack-of-space.md)
 - [A backup failed at a broken large value, and didn't name it](backup-names-no-broken-value.md)
@@ -107,6 +115,7 @@
 - [Expiry cut a restored history short](expiry-during-restore.md)
 - [A chain that was interrupted and run again left a value in its history twice](interrupted-chain-doubles-a-value.md)
 - [A standby asked for the whole chain after an interrupted restore](interrupted-restore-asks-for-the-whole-chain.md)
+- [An interrupted restore keeps a deleted name through every purge](interrupted-restore-keeps-a-name-from-purge.md)
 - [Ctrl-C of a restore could print a panic of Tokio's](interrupted-restore-panics.md)
 - [After an interrupted restore of a chain, its last backup alone passed on a standby that lacked values](interrupted-rewrite-passes-for-whole.md)
 - [Two machines that shared a backup undid each other's part for ever](joined-backups-undid-each-other.md)
@@ -120,6 +129,7 @@
 - [After `--partial`, the whole chain no longer gave a standby its versions](partial-bars-the-whole-chain.md)
 - [A backup in parts had a bucket's objects, and not the bucket](parts-backup-loses-its-buckets.md)
 - [A backup of a prefix needed the system range](prefix-backup-needs-the-system-range.md)
+- [A prefix purge at a copy leaves a moved value whose old name was used again](prefix-purge-of-a-standby-leaves-a-base.md)
 - [Running a restore again left extra markers, or failed, for values that had expired](repeated-restore-of-expired-values.md)
 - [A backup that began again kept its first attempt's buckets and access keys](restarted-backup-keeps-old-keys.md)
 - [After a killed restore, an unrelated one replaced the prefix's values](restore-after-a-killed-one-replaces-values.md)
@@ -128,6 +138,8 @@
 - [A restore through a node of release 0.6.0 dropped buckets' policies, and said nothing](restore-drops-policies-at-an-old-node.md)
 - [A restore into release 0.5.0 failed for values that would never expire there](restore-fears-an-expiry-that-never-comes.md)
 - [A restore kept the values that it overwrote, though no rule said so](restore-keeps-overwritten-value-without-rule.md)
+- [`restore --overwrite` leaves a large value that has lost pieces](restore-leaves-a-broken-large-value.md)
+- [`restore --overwrite` reports success, and leaves unreadable values as they are](restore-leaves-unreadable-values.md)
 - [A restore deleted the large value that it had just put](restore-loses-large-value.md)
 - [After a restore, an old date gave 304 for a later value](restore-loses-shared-date.md)
 - [A restore took a kept version out of its history](restore-moves-a-kept-version.md)
@@ -137,16 +149,19 @@
 - [A restore took another value for a kept version](restore-takes-another-value-of-the-same-date.md)
 - [`restore` took a value with more attributes for the saved one](restore-takes-other-metadata-for-equal.md)
 - [A restored history was not the backup's](restored-histories-differ.md)
+- [A restored increment left a bucket public](restored-increment-keeps-bucket-public.md)
 - [A restore of 10,000 tiny parts was answered after 30 s](restored-parts-answered-late.md)
 - [A restore's rules deleted values](restored-rules-delete.md)
 - [Two restores at once took each other's staged rows](restores-drop-each-other-s-rows.md)
 - [A deleted bucket came back without its versioning](second-restore-leaves-a-bucket-unversioned.md)
 - [A second restore undid an admin's changes of the rules](second-restore-undoes-rule-changes.md)
 - [A slow backup's scan was closed as idle](slow-backup-taken-for-idle.md)
+- [A slow clock on the machine that runs `restore` destroys the restored versions](slow-clock-of-a-restore-destroys-versions.md)
 - [A sound backup was called damaged](sound-backup-called-damaged.md)
 - [A standby destroyed a null version that only one site had named](standby-destroys-a-version-that-was-named.md)
 - [A standby destroyed its kept copy of the backup's current value](standby-destroys-the-backups-current-value.md)
 - [A restore destroyed versions that no backup of its chain had ever had](standby-destroys-versions-it-never-restored.md)
+- [`restore --standby` discarded tags and values that only its site had](standby-discards-own-tags-and-values.md)
 - [A standby lacked the keys that a longer rule had spared](standby-expires-keys-of-longer-rule.md)
 - [A standby from format 4 refused every change](standby-from-format-4-refuses-changes.md)
 - [A standby gave a value from before any rule an id of its own](standby-gives-an-older-null-another-id.md)
@@ -162,6 +177,8 @@
 - [A standby's own expiry left a marker for good](standbys-expiry-leaves-a-marker.md)
 - [The sweep for stray lifecycles dropped a standby's versioning](sweep-drops-a-standbys-versioning.md)
 - [A tar archive with a time before 1970 was refused, or dated 9999](tar-with-times-before-1970.md)
+- [An unreadable value stops the restore that would replace it](unreadable-value-stops-its-own-restore.md)
+- [Under history, an unreadable value stops all backups, and nothing names it](unreadable-version-stops-backups.md)
 - [A whole chain left a removed rule at a standby, and forgot a revocation](whole-chain-is-no-standby.md)
 - [A key with a zero byte stopped backups of changes](zero-byte-key-stops-backups-of-changes.md)
 
@@ -194,10 +211,14 @@
 
 ## Purges
 
+- [One damaged value stops every purge, and nothing names it](damaged-value-stops-every-purge.md)
+- [An interrupted purge hides an old name from a later one](interrupted-purge-hides-an-old-name.md)
 - [The purge of one account ended other accounts' points](prefix-purge-ends-other-points.md)
 - [The purge of a prefix leaves the old name of a value that was moved into it](prefix-purge-leaves-an-old-name.md)
+- [A prefix's purge left a moved value's old name in a receipt](prefix-purge-leaves-old-name-in-a-receipt.md)
 - [The purge of a prefix left the draft of a value that was moved before format 6](prefix-purge-misses-an-older-move.md)
 - [`purge --prefix` said OK, and left the old name of a value whose move had no record](prefix-purge-misses-unrecorded-moves.md)
+- [A prefix purge at a mirror's target leaves a moved value, and a scan still serves it](prefix-purge-of-a-copy-leaves-a-moved-value.md)
 - [A purge called an account gone whose versions could all be read](purge-calls-kept-versions-gone.md)
 - [`purge` compressed keys that were excepted from compression](purge-compresses-excepted-keys.md)
 - [A purge ended an upload whose completions had all been refused](purge-ends-refused-upload.md)
@@ -213,6 +234,7 @@
 - [A purge turned 1 MB of versions into 244, and filled the cluster](purge-makes-every-version-whole.md)
 - [A purge passed over a table that could not be removed](purge-misses-unremoved-table.md)
 - [A purge could say OK after its time limit, if its machine had been suspended](purge-outlasts-a-suspension.md)
+- [`purge` said OK while an old copy of a drive held overwritten values](purge-passes-over-an-old-drive.md)
 - [A purge succeeded beside listed drives that still had the deleted values](purge-passes-over-listed-drive.md)
 - [A purge's advice left versions](purge-s-advice-leaves-versions.md)
 - [`purge` said OK while range bounds had deleted keys' names](purge-said-ok-beside-bounds.md)
@@ -235,8 +257,11 @@
 - [The preview of `recover` miscounted a restarted survivor's keys](preview-counts-too-few.md)
 - [`recover` refused its own code at an emptied node](previews-never-agree.md)
 - [`recover` applied a put that had been refused, and didn't say so](recover-applies-a-refused-write.md)
+- [`recover` brought back a revoked key, and made a bucket public again](recover-brings-back-access.md)
 - [`recover` left a moved value with no name, though the survivor had retained it](recover-drops-a-retained-value-of-an-open-move.md)
 - [`recover` dropped a copy from before a split](recover-drops-copy-from-before-split.md)
+- [`recover` dropped moved values that a survivor had](recover-drops-moved-values.md)
+- [`recover` forced a range that had begun to serve](recover-forces-a-range-that-serves.md)
 - [`recover` gave a moved value its old name, and then made it a kept version](recover-gives-a-value-back-below-its-marker.md)
 - [`recover` deleted keys whose values a survivor had](recover-gives-up-values-that-survive.md)
 - [`recover` lost a moved value unnamed, as it compared two ranges' stamps](recover-goes-by-another-range-s-stamp.md)
@@ -246,6 +271,7 @@
 - [`recover` named, but lost, a value that had returned to an earlier name](recover-names-but-loses-a-value-that-returned-to-a-name.md)
 - [`recover` dropped keys that a survivor had, and named none](recover-names-too-few-keys.md)
 - [A rule that `recover` brought back deleted keys](recover-revives-a-rule.md)
+- [`recover` tore a batch that had ended, and named none of its keys](recover-tears-an-ended-batch-unnamed.md)
 - [`recover` undid a rule that keeps history, and later saves kept no version](recover-undoes-a-history-rule.md)
 - [A recovered range took "unknown" for "none"](recovered-range-forgets-its-flags.md)
 - [A recovered range didn't know of an undone rule, and kept no versions](recovered-range-lacks-the-note-of-an-undone-rule.md)
@@ -276,14 +302,18 @@
 - [A single node with TLS did not start after the upgrade](single-tls-node-would-not-start.md)
 - [A slow clock revived a key that was revoked after a recovery](slow-clock-revives-a-revoked-key.md)
 - [A token could give other bytes an object's ETag and checksum, and any date](token-forges-etag.md)
+- [A token gave a value a false checksum](token-gives-a-value-a-false-checksum.md)
 - [A token could read its bucket's lifecycle, with other users' prefixes](token-reads-lifecycle.md)
 - [An expired access key read a document that was saved later](wait-outlasts-its-access-key.md)
+- [A write-only token learns keys' names from a prefix delete](write-only-token-learns-a-name.md)
 
 ## Clients and commands
 
 - [Some bad command lines exited with 1](bad-command-lines-exit-with-1.md)
 - [The client denied writes that had applied, and repeated one](client-denies-an-applied-write.md)
 - [The client gave up on an endpoint that served](client-gives-up-on-its-endpoint.md)
+- [The client leaves a stopping node that would have finished its request](client-leaves-a-node-that-is-finishing.md)
+- [A proxy that compresses gave the TypeScript client wrong sizes and versions](compressing-proxy-misleads-typescript-client.md)
 - [`cp -r` ignored signals while it waited for a lease](cp-ignores-signals-at-a-lease.md)
 - [`cp -r` from the store stopped at one file that it had to refuse](cp-stops-at-a-refused-file.md)
 - [A download changed who may read a file, and couldn't replace some files](download-changed-who-may-read.md)
@@ -295,8 +325,10 @@
 - [A download undid a `chmod` that was made while it ran](download-undoes-chmod.md)
 - [Downloads destroyed local files, and `cp -r` stopped at a closed folder](downloads-destroy-local-files.md)
 - [A request or a command denied its earlier steps](earlier-steps-are-denied.md)
+- [A save's edits were stored on a base that its client did not have](edits-to-a-wrong-base-are-stored.md)
 - [Forked processes gave their writes the same idempotency keys](forked-clients-share-idempotency-keys.md)
 - [Writes of forked S3 clients were acknowledged and dropped](forked-workers-writes-dropped.md)
+- [A client whose machine was frozen applied a write twice](frozen-client-writes-twice.md)
 - [A hang-up left a download's hidden file](hang-up-leaves-a-hidden-file.md)
 - [pyarrow's delete or copy applied twice after one broken connection](libcurl-resends-a-first-attempt.md)
 - [pyarrow's empty put, and its delete through a proxy, still applied twice](libcurl-resends-that-went-unseen.md)
@@ -307,11 +339,14 @@
 - [A Python program hung at a fork, or at its exit](python-hangs-at-a-fork-or-an-exit.md)
 - [Python's put of a file stored a mix, or denied its write](python-put-of-a-changing-file.md)
 - [Python set a rule for the whole store on an empty prefix](python-sets-a-rule-for-an-empty-prefix.md)
+- [An S3 write begins seconds after its client has left](s3-write-begins-seconds-after-its-client-has-left.md)
 - [`since=now` gave keys, and `watch` then ended](since-now-gives-keys.md)
 - [`cp -r` of tiny values to a slow disk was broken off](slow-cp-of-tiny-values-broke-off.md)
 - [A slow download was broken off, and a silent one outlasted its deadline](streams-miss-deadline-and-read-ahead.md)
+- [The TypeScript client garbles a content type outside ASCII](typescript-garbles-a-content-type.md)
 - [The TypeScript client acknowledged saves that lost their text](typescript-saves-lose-their-text.md)
 - [`watch` ended when its first listing broke off](watch-ends-when-a-listing-breaks.md)
+- [A write began after its client had left](write-begins-after-its-client-has-left.md)
 
 ## Versions, rules and expiry
 
@@ -326,6 +361,7 @@
 - [In a restore or a mirror, a rule still expired values from before it](copied-rule-expires-earlier-values.md)
 - [A rule was copied without the versioning or the exemption that shielded some keys](copied-rule-without-its-shield.md)
 - [A rule could be dated before values that nodes had only copied](copied-values-do-not-date-a-rule.md)
+- [A copy has later rules and policies than keys](copy-has-later-rules-than-keys.md)
 - [A full node never caught up on deletes that kept versions](copy-of-kept-versions-finds-no-room.md)
 - [A cursor was refused beside `versions`](cursor-refuses-versions.md)
 - [A delete marker named a rule of expiry at its source, and not at a standby](delete-marker-names-a-rule.md)
@@ -340,11 +376,15 @@
 - [A start with fast clocks kept all later versions until that date](fast-clocks-at-a-start-keep-later-versions.md)
 - [A full node gave up values that moves had made kept versions, and `recover` lost them unnamed](full-node-trades-kept-versions-for-copies.md)
 - [Beside a fuller node, deletes under a history rule get 507 at once](fuller-node-refuses-markers.md)
+- [An import from SeaweedFS can't end once a folder's marker is deleted](import-keeps-a-deleted-folder-marker.md)
+- [`import` left a rule that destroyed versions, or new puts](import-leaves-a-rule-that-nobody-set.md)
 - [After a switch there and back, an inherited rule was the prefix's own](inherited-rule-becomes-a-prefix-s-own.md)
+- [`--install-now` puts new keys under outdated rules and policies](install-now-keeps-outdated-rules.md)
 - [Keys expired by a rule that had been replaced](keys-expire-by-a-replaced-rule.md)
 - [A large null version lost its id at a mirror's target](large-null-version-loses-its-id.md)
 - [A write that committed late shortened the life of the version that it replaced](late-commit-shortens-a-versions-life.md)
 - [A leap of the clocks deleted keys early](leap-of-clocks-expires-keys.md)
+- [A bucket's lifecycle named other users' folders](lifecycle-names-other-users-folders.md)
 - [A lifecycle that no API showed deleted a new bucket's objects](lifecycle-outlives-its-bucket.md)
 - [A malformed lifecycle was set as a harsher one](lifecycle-takes-part-of-a-number.md)
 - [One bucket's CORS rule hung a node for all](long-cors-rule.md)
@@ -359,10 +399,13 @@
 - [A paged scan lost a large kept version](paged-scan-loses-a-large-kept-version.md)
 - [Kept versions didn't count towards a part's size](parts-ignore-kept-versions.md)
 - [A backup in parts had kept versions of different times](parts-miss-an-erased-version.md)
+- [A promotion freezes an expiry that both sites have](promotion-freezes-an-expiry-that-both-sites-have.md)
 - [A put through S3 named a version that was not kept, and its retry named another](put-names-another-version.md)
 - [A put with its own date expired at once](put-with-a-date-expires-at-once.md)
 - [A deleted bucket's lifecycle expired later keys](remade-bucket-meets-the-old-lifecycle.md)
+- [A node that started with a wrong clock took expired keys](restarted-node-takes-expired-keys.md)
 - [A retried change of a rule undid a later one](retried-rule-change-applies-twice.md)
+- [A retried change of tags names no version](retried-tagging-names-no-version.md)
 - [A retried delete or copy of the null version applied twice](retry-of-a-null-version.md)
 - [The mirror's and the rules' routes missed the gate's rules](routes-missed-the-gates-rules.md)
 - [A new rule was dated ahead after a corrected leap](rule-dated-ahead-after-a-leap.md)
@@ -375,6 +418,7 @@
 - [A suspension ended in a removal](suspension-ends-in-removal.md)
 - [After a suspension, a rule destroyed a version](suspension-lets-a-rule-destroy-a-version.md)
 - [Suspending a bucket's versioning turned off the history of a shorter prefix](suspension-turns-off-a-wider-rule.md)
+- [Switches erase the rules of a site that has lost nothing](switches-erase-unconfirmed-rules.md)
 - [A write that had got `too_many_versions` applied when it was repeated](too-many-versions-leaves-no-receipt.md)
 - [Two of three machines rebooted, and expiry stayed late](two-reboots-make-expiry-late.md)
 - [A rule that `recover` had revived deleted the keys in every copy](unconfirmed-rule-expires-keys-in-copies.md)
@@ -401,15 +445,20 @@
 - [During an upgrade, the retry of an applied completion got 422](completion-by-old-node-gets-422.md)
 - [After `recover`, a completion replaced a good value with one that couldn't be read](completion-names-lost-pieces.md)
 - [A completion with other parts got 200, and a true repeat got 404](completions-and-their-repeats.md)
+- [An empty bucket got `BucketNotEmpty`](create-makes-empty-bucket-seem-not-empty.md)
 - [An upload became its object twice, if its completions differed](differing-completions-both-apply.md)
 - [An empty bucket was called not empty](empty-bucket-is-called-not-empty.md)
 - [A version that was brought back twice got 404 under the ETag in between](etag-between-two-undeletes.md)
 - [An HTTP value's ETag claimed parts that it lacked](etag-claims-parts.md)
 - [An import that left objects out unlocked its bucket](failed-import-unlocks-its-bucket.md)
 - [A form could replace an object that it was not meant to](form-replaces-other-object.md)
+- [`import` missed objects, and deleted some that it had copied](import-from-seaweedfs-misses-a-folder.md)
+- [`import` called sound objects changed](import-leaves-out-sound-objects.md)
+- [An imported ETag passed for an MD5 that it was not](imported-kms-object-fails-rclone.md)
 - [A mirror with a prefix's key removed the target's empty bucket](narrow-key-removes-a-bucket.md)
 - [s5cmd passed over an object that was written twice in a second](objects-dated-ahead.md)
 - [An older C++ SDK's move lost its object](older-cpp-sdk-move-loses-object.md)
+- [One unreadable object stopped an import for good](one-damaged-object-stops-import.md)
 - [Two S3 puts with one idempotency key both applied, if only one had `If-Match`](one-key-two-conditions.md)
 - [PATCH refused a small value that had come in parts](patch-refuses-small-multipart-object.md)
 - [A presigned ListParts with MaxParts got 403](presigned-list-parts-refused.md)
@@ -434,6 +483,7 @@
 - [Slow puts of one large signed chunk kept 16 MiB each](signed-chunks-memory.md)
 - [A node with a slow clock listed new objects as old](slow-node-lists-new-objects-as-old.md)
 - [One slow clock got the JavaScript SDK 403, on sound nodes too](slow-node-misleads-sdks.md)
+- [One tag makes all of an object's tags unreadable](tag-makes-tags-unreadable.md)
 - [Cleanup of a much-edited document, or emptying a bucket, stopped every node](walks-over-removed-rows.md)
 - [S3's XML bodies took memory that was uncounted, or never given back](xml-bodies-memory.md)
 
@@ -449,6 +499,7 @@
 - [A deleted value's date in the future had all new objects dated ahead](deleted-date-moves-all-others.md)
 - [A node that started with a fast clock failed other nodes' writes](fast-clock-at-a-start.md)
 - [A fast clock hid a rollback from readers of changes](fast-clock-hides-a-rollback.md)
+- [A fast clock keeps an upload for good](fast-clock-keeps-an-upload-for-good.md)
 - [A node with a fast clock refused all of boto3's writes](fast-clock-refuses-keyed-writes.md)
 - [A range that `recover` merged forgot the dates of deleted values](merged-range-forgets-dates.md)
 - [One wrong clock stopped expiry, ended points and dated objects ahead](most-clocks-were-any-readings.md)
@@ -478,9 +529,11 @@
 - [A nearly full node that begins to lag is sent more than it can hold](node-s-room-is-spent-twice-as-it-begins-to-lag.md)
 - [`DeleteObjects` judged an entry by another's ETag](one-key-twice-in-a-batch-of-deletes.md)
 - [A first attempt that woke with its node applied after its own retry](overtaken-first-attempt-applies-again.md)
+- [An idempotency key that ended with a space applied twice](padded-idempotency-key-applies-twice.md)
 - [Behind a proxy that repeats writes, a client could call an applied write not applied](proxy-repeats-a-refused-write.md)
 - [A proxy's resend of a first attempt undid a later put](proxy-resends-a-first-attempt.md)
 - [Behind nginx, our own client's plain put applied twice](proxy-resends-a-plain-put.md)
+- [A public link with a repeated parameter gets 400](public-link-with-a-repeated-parameter.md)
 - [Puts that waited five minutes in an SDK's queue failed for good](queued-first-attempts-refused.md)
 - [A batch that was built anew appended twice](rebuilt-batch-appends-twice.md)
 - [A new leader could overlook the receipt of a refusal](receipt-read-overlooks-inherited-entry.md)
@@ -510,6 +563,7 @@
 
 - [A scan that had begun was refused behind new ones](begun-scan-refused-behind-new-ones.md)
 - [The simulator took a reply that a scan had held up for a false claim](claim-check-missed-a-scan-s-hold.md)
+- [A copied page of long rows left no room for a checkpoint](copied-page-of-rows-outgrows-the-index.md)
 - [In a crowd of scans, some lost their large values](crowded-scans-lose-large-values.md)
 - [A cursor's page was broken off on every retry, and never got 410](cursor-broken-off-for-ever.md)
 - [An open scan kept puts refused on a disk that was under half full](cursor-keeps-puts-refused.md)
@@ -518,10 +572,14 @@
 - [A follower that had missed many versions held up its leader's loop](feed-searches-histories-in-one-turn.md)
 - [A new range's first point got 410 if its leader changed just then](first-point-gone-after-a-hand-over.md)
 - [The first point of a new cluster got 410](first-point-gone-at-once.md)
+- [A full flash ended readers' points, though the drives were nearly empty](full-flash-ends-points.md)
+- [`import` took a broken page for the end of the listing](import-takes-broken-listing-for-whole.md)
 - [Scans that were left after their second page filled every node's memory](left-scans-filled-memory.md)
 - [A listing behind many deleted objects never answered](listing-behind-deleted-keys-never-answers.md)
 - [Other users' listings took away a scan's large values](listings-take-a-scans-values.md)
 - [A long wait ended with a point that was gone](long-wait-ends-with-a-dead-point.md)
+- [A proxy's maintenance page acknowledged writes](maintenance-page-acknowledges-writes.md)
+- [A merge ends the point of a slow moment (open)](merge-ends-the-point-of-a-slow-moment.md)
 - [A long overload broke off scans that had begun](overload-broke-off-a-scan.md)
 - [A point outlived a rollback that undid a batch across ranges](point-outlives-an-undone-batch.md)
 - [Points outlived a rollback of all folders](point-survives-a-rollback.md)
@@ -536,6 +594,7 @@
 - [A slow scan was broken off, or kept memory from others](slow-scans.md)
 - [A node that was starting took every point for another cluster's](starting-node-refuses-points.md)
 - [A point ended at the third stop of all nodes](third-stop-ends-a-point.md)
+- [The TypeScript client's scans went beyond their span](typescript-scans-beyond-its-span.md)
 - [A scan over many ranges ended its node](wide-scan-kills-its-node.md)
 
 ## Batches and moves
@@ -552,6 +611,7 @@
 - [A copy dropped the last blobs of moved values](copy-drops-moved-value.md)
 - [An idle disk wrote only 190 batches a second](empty-queue-spaces-batches.md)
 - [A full node dropped renamed values, and `recover` named none](full-node-drops-renamed-values.md)
+- [A full node freed a moved value once it had the new name's row alone](full-node-frees-a-moved-value-for-its-bare-row.md)
 - [A node freed a moved value, since a later put had taken a name that the value had passed through](later-put-hides-a-moved-value.md)
 - [Two limits at once: long histories, and large batches on a full disk](limits-in-pairs.md)
 - [A moved value lost its old name at the target too early](moved-value-loses-its-old-name-too-early.md)
@@ -568,6 +628,7 @@
 - [A stalled disk ended the sweep of intents](stall-ends-sweep-of-intents.md)
 - [A node that had been away sent a prefix delete's step again](step-sent-again-after-an-absence.md)
 - [After a power cut, a key had another key's deleted value](torn-batch-takes-dead-value.md)
+- [`verify --prefix` passed a large value that was damaged on every node](verify-of-a-prefix-skips-pieces.md)
 - [`verify --prefix` checked no node outside the prefix](verify-prefix-skips-nodes.md)
 
 ## Old and replaced disks
@@ -596,6 +657,7 @@
 - [A merge hid a rollback](merge-hides-a-rollback.md)
 - [A second process under one name kept its lease past a change](namesake-keeps-its-lease.md)
 - [Two namesakes kept a rebooted cluster down](namesakes-split-rebooted-nodes.md)
+- [A new flash beside its old drives gave the cluster's puts 507](new-flash-beside-old-drives-refuses-puts.md)
 - [An old disk from before `finish-upgrade` was turned away for good](old-disk-from-before-the-seal.md)
 - [A node on an old disk was neither linked to nor turned away](old-disk-neither-linked-nor-ended.md)
 - [A slightly old copy of a drive filled its node for good](old-drive-fills-its-node.md)
@@ -617,6 +679,7 @@
 - [A rolling reboot with slow clocks failed writes on the nodes that stayed up](slow-reboots-in-turn.md)
 - [An old disk of a sole voter elected itself](sole-voter-on-old-disk.md)
 - [The status advised a vouch that could not help](status-advises-a-useless-vouch.md)
+- [`status --check` passed just after a drive was replaced](status-misses-a-replaced-drive.md)
 - [After the upgrade, a successor that had lost its rank was still written off](successor-without-a-rank.md)
 - [The check of tombstones read a replica that had been replaced](tombstone-check-reads-a-replaced-replica.md)
 - [A range in doubt kept peers from hearing of a disk](two-old-disks-beside-a-waiting-range.md)
@@ -632,6 +695,7 @@
 
 - [The client and backups named range bounds that nodes refuse](bounds-that-no-query-can-name.md)
 - [`can-stop` said YES while another node was stopping](can-stop-beside-a-stopping-node.md)
+- [`can-stop` said yes beside an idle node whose disk had stalled](can-stop-misses-an-idle-stall.md)
 - [`can-stop` said YES for a lagging node while another was leaving](can-stop-passes-a-lagging-node.md)
 - [`verify` said that replicas disagree, while one was being salvaged](check-replayed-beside-lost-rows.md)
 - [The status said `DEGRADED`, or "every key can be read", beside a value with no intact copy](degraded-with-unreadable-keys.md)
@@ -656,12 +720,14 @@
 - [A merge of incomplete copies lost a put that a follower's log had](merge-passes-over-other-logs.md)
 - [A merge of incomplete copies undid puts that an intact row had](merge-refutes-a-right-guess.md)
 - [Merges made skips that belonged to no stop](merges-multiply-skips.md)
+- [A move kept its range from splitting, and need never end](moving-range-never-splits.md)
 - [A preview of `recover` missed a range that the status took for a fresh split](preview-trusts-the-status.md)
 - [A put that met a split sometimes waited for a tick](put-beside-a-split-waits-a-tick.md)
 - [A put that met a split waited for a tick](put-waits-a-tick-at-a-split.md)
 - [A merge of two ranges could end the refusal of repeats early](range-merge-shortens-caveat.md)
 - [Draining Kubernetes' machines failed saves](ready-before-caught-up.md)
 - [A repair kept choosing a node that the leader couldn't reach](repair-insists-on-unreachable-node.md)
+- [`repair pause` didn't hold the rebuilding of an absent drive](repair-pause-misses-drives.md)
 - [A repair paused whenever placement moved](repair-waits-anew.md)
 - [Requests for a range with no leader kept a node from finding the next range](route-inquiry-starves.md)
 - [The client followed routes into another cluster](routes-into-another-cluster.md)
@@ -670,8 +736,10 @@
 - [A range that split during two starts on bare mount points never served again](split-names-empty-folders.md)
 - [Reads led to a split that could not commit, and a restart then stopped them](split-waits-in-the-log.md)
 - [Splits and merges put off the expiry of receipts](splits-put-off-ageing.md)
+- [`status` said `HEALTHY` beside a dead node with replicas](status-healthy-beside-a-dead-node.md)
 - [Only its log says that a node is set apart](status-hides-set-apart.md)
 - [`status` misled in three kinds of trouble](status-misleads-in-trouble.md)
+- [After a power cut, `status` showed no replicas on nodes that had some](status-shows-no-replicas-on-down-nodes.md)
 - [Ranges split and merged for ever on unequal disks](unequal-limits-split-and-merge.md)
 - [`verify` passed before its repairs were durable](verify-passes-before-repairs-are-durable.md)
 - [`verify` passed beside a damaged node that had no replica](verify-skips-nodes-with-no-replica.md)
@@ -681,6 +749,7 @@
 - [On btrfs, overwrites filled a disk that was 60% full](btrfs-overwrites-fill-disk.md)
 - [Copies and moves were accepted that no empty disk could hold](copies-outgrow-the-disk.md)
 - [A key without room for its history stopped a whole copy](copy-stops-at-a-key-without-room-for-its-history.md)
+- [Damage to the index made a node panic at every start](damaged-index-crashes-node-at-every-start.md)
 - [A leader went on proposing deletes while both followers' disks had stalled](deletes-pile-up-beside-stalled-disks.md)
 - [A delta kept a base far larger than its compressed value](delta-keeps-large-base.md)
 - [A whole save became a delta on a base whose drive was away](delta-on-a-base-whose-drive-is-away.md)
@@ -710,6 +779,7 @@
 - [After its capacity was lowered, a node kept its longer journal](lowered-capacity-keeps-journal.md)
 - [Beside a full disk, each new leader resigned at once](new-leader-resigns-beside-a-full-disk.md)
 - [A node's own rewrites of long rows left no room for a checkpoint](own-rewrites-fill-the-index.md)
+- [Placement stood still on the disks that it had to relieve](placement-stands-still-on-slow-disks.md)
 - [Space that was given back was not taken back under load](punched-space-not-taken-back.md)
 - [Racing appends to a value that came in parts got 412, and a refused one applied when it was repeated](racing-edits-of-pieces-get-412.md)
 - [A node counted the room of a drive that was away](room-of-an-away-drive-counts.md)
@@ -723,7 +793,7 @@
 - [On a small disk, slow downloads still shut out large requests](slow-downloads-on-a-small-disk.md)
 - [A small disk among larger ones lacked values that were accepted](small-disk-overfills.md)
 - [A stalled disk blocked the threads that read sockets, and what waited there applied late](stalled-disk-holds-writes.md)
-- [After a stall, a node stays behind while saves take all of the disks (open)](stalled-node-stays-behind-on-saturated-disks.md)
+- [After a stall, a node stays behind while saves take all of the disks (partly open)](stalled-node-stays-behind-on-saturated-disks.md)
 - [A node on a full file system waited at its start, beside an idle journal](start-on-a-full-disk-waits.md)
 - [A node with a damaged index could not start on a full file system](start-with-kept-blocks-on-a-full-disk.md)
 - [A node with a small capacity could not start on a full file system](start-with-the-shortest-journal.md)
@@ -732,6 +802,7 @@
 ## Replication, links and load
 
 - [One bad sector made a node remove a cold file with intact values](bad-sector-removes-a-cold-file.md)
+- [A hitch emptied a node, and balance filled it again](brief-strain-empties-a-node.md)
 - [Broken links held up a move for good, and could stop its range](broken-links-hold-a-move.md)
 - [A catch-up delayed its own pings, and never ended](catch-up-chokes-its-link.md)
 - [The status overestimated a catch-up while new keys took all of the disks](catch-up-of-new-keys-is-overestimated.md)
@@ -739,6 +810,7 @@
 - [A catch-up wrote every moved row in one turn](catch-up-writes-all-moves-at-once.md)
 - [A node that has just mended its index may pass for an old copy](caught-up-node-has-yet-to-store-its-epoch.md)
 - [A move or a stand-in hid every other fault of its range](change-under-way-hides-a-fault.md)
+- [Clients gave up on waits and uploads that were only slow](clients-give-up-on-slow-answers.md)
 - [Puts waited for copying on a drive that had holes for them](copies-hold-up-refills.md)
 - [Copies of a few ranges made all of a node's other replicas fall behind](copies-starve-sound-replicas.md)
 - [A backup of a copied folder saved the original's keys](copy-backs-up-the-original.md)
@@ -747,6 +819,7 @@
 - [A copy that had caught up stopped, as if it had gone back again](copy-settles-with-too-low-a-number.md)
 - [A copy's source in plain UTF-8 got no answer](copy-source-outside-ascii.md)
 - [A copy waited 15 s for a leader whose disk had stalled](copy-waits-for-a-stalled-leader.md)
+- [A copy from a busy node waited for each small chunk](copy-waits-for-each-chunk.md)
 - [A fixed crowd gathered behind the busiest of many tenants](crowd-gathers-behind-the-busiest-tenant.md)
 - [A crowd of connections got its 429 after 17 s, and `recover` took the node for dead](crowd-waits-in-turn.md)
 - [A leader that was cut off kept its readers waiting](cut-off-leader-keeps-readers-waiting.md)
@@ -755,6 +828,7 @@
 - [A node refused a range's keys if each member had a broken link](each-member-has-a-broken-link.md)
 - [Empty replicas made a majority](empty-majority.md)
 - [`init --erase` wiped a running node's own drive while that was away](erase-takes-a-resting-drive.md)
+- [`init --erase` wiped another running node's drive while that was away](erase-takes-another-nodes-resting-drive.md)
 - [A copy that failed late got 200, and a move lost its object](failed-copy-gets-200.md)
 - [A folder that was copied under a running node panicked at every start](folder-copied-while-running.md)
 - [Under overload, answers came at the last moment](forwarded-puts-queue-on-slow-link.md)
@@ -769,18 +843,23 @@
 - [A node behind a wrong MTU kept its leaders](large-packets-lost.md)
 - [A leader with a damaged entry resigned before a successor could be elected](leader-gives-way-too-soon.md)
 - [A leader whose drive was away refused puts that the others had room for](leader-without-its-drive-refuses-puts.md)
+- [Leaderships went to and fro under a steady load](leaders-go-back-to-a-stalling-node.md)
+- [In Node.js, a value with long attributes could be put, but never read](long-attributes-cannot-be-read.md)
 - [One overlong bound stopped every replica, again at each start](long-bounds.md)
 - [Two old disks passed over a node that had returned, and a dead stranger stopped every range](long-silent-node-is-passed-over.md)
 - [A node that has lost its list of files starts slowly (open)](lost-list-of-files-takes-long.md)
+- [With many ranges, `--overwrite` lists only some of the target's deletes](many-ranges-hide-a-drill-s-deletes.md)
 - [A node with a value's last copy was called safe to erase](member-leaves-with-the-last-copy.md)
 - [Lawful requests took a node to 2 GiB](memory-charged-by-the-wire.md)
 - [Several crowds at once took a node past 512 MiB](mixed-crowd-memory.md)
 - [One broken link stopped every wide scan, and the writes through its ends](one-broken-link.md)
-- [Overloaded nodes keep their ranges for minutes (open)](overloaded-nodes-keep-their-ranges.md)
+- [Overloaded nodes keep their ranges for minutes (open at twice the target's rate)](overloaded-nodes-keep-their-ranges.md)
+- [On slow links, the client takes a healthy node for silent](own-upload-makes-a-node-seem-silent.md)
 - [Beside a dead node, a replica with no room to catch up stopped its range (reads fixed, deletes open)](partial-copy-and-a-dead-node.md)
 - [A promotion called a copy whole, though `recover` had lost its plan](promotion-with-no-plan-claims-a-whole-copy.md)
 - [A listing made an object unwritable](range-ends-just-after-a-key.md)
 - [A range could miss a stop of all nodes](range-misses-a-stop.md)
+- [A node passed `/readyz` while it was still catching up](readiness-passes-during-catch-up.md)
 - [A former node had the cluster's only node written off](real-node-written-off.md)
 - [A range stayed unavailable, because its best log couldn't be relayed](relay-meets-a-diverged-log.md)
 - [A trustee released a replica though the third voter had never been away](release-beside-broken-link.md)
@@ -811,11 +890,15 @@
 
 ## Single requests
 
+- [An applied write's error says "nothing changed, so try again"](applied-append-says-nothing-changed.md)
+- [A write that had applied was called refused](applied-write-is-called-refused.md)
 - [A delete ignored its body](delete-ignores-its-body.md)
 - [A first load left puts in doubt, with no fault](first-load-leaves-puts-in-doubt.md)
+- [A forwarded write begins after its timeout (open)](forwarded-write-begins-after-its-timeout.md)
 - [A get said that a value was unreadable, just as its only holder restarted](get-beside-a-restart-says-unreadable.md)
 - [`get KEY /dev/stdout >> FILE` emptied the file](get-to-dev-stdout-empties-the-file.md)
 - [An edit whose caller was gone held up its key](gone-edit-voids-its-round.md)
+- [`import` dropped tags that no get had counted](import-drops-uncounted-tags.md)
 - [A range waited for a dead node that had no vote](inquiry-keeps-a-stale-answer.md)
 - [A reader's keep-alive kept a purged key's name](keep-alive-kept-a-name.md)
 - [A large conditional put voided itself](large-conditional-put-voids-itself.md)
@@ -824,26 +907,42 @@
 - [Overwrites alone got 507 for seconds at a time](overwrites-alone-get-507.md)
 - [A part's HEAD got 200 where its GET got 206](part-head-lacks-206.md)
 - [Two paused uploads blocked others' puts](paused-uploads-block-puts.md)
+- [`oncekv put` fails on a slow pipe that never rests](put-of-a-steady-pipe-is-broken-off.md)
 - [`put` stored a torn copy of a file that was written through mmap](put-stored-a-torn-mapped-file.md)
 - [`put` stored a mix of two contents of a file](put-stores-a-mix-of-a-changed-file.md)
 - [A read-write key changed what a version reads](read-write-key-rewrites-history.md)
 - [A write that waited through a freeze of 10 to 15 s applied](short-freeze.md)
+- [A side request's refusal failed a token's write](side-request-fails-a-write.md)
 - [Writes got 504 if the peer that passed them on fell silent](silent-go-between.md)
 - [A steady reader was closed as silent](steady-reader-taken-for-silent.md)
 - [A stream that failed at its end, or was too long, was stored](stream-stored-despite-its-error.md)
 - [Long answers and refusals were in no budget](uncounted-answers.md)
 - [An unknown `Oncekv-` header got 200](unknown-header-ignored.md)
 - [An import that was not marked as bulk slowed other writes](unmarked-import-slows-others.md)
+- [An upload in parts was taken for a form](upload-in-parts-is-taken-for-a-form.md)
 - [A write that waited for a file handle applied however late](write-waits-in-backlog.md)
 
 ## Others
 
+- [Each save from Chromium took two round trips](browser-asks-before-every-save.md)
+- [Busy drives made intact values `unreadable`](busy-drives-make-values-unreadable.md)
+- [Shared connections tunnelled through HAProxy](calls-tunnel-through-haproxy.md)
+- [Clients hung on work that something else had to run](clients-hang-on-what-others-must-run.md)
+- [A dead shared connection kept its calls past the timeout](dead-connection-outlasts-the-timeout.md)
 - [One dead connection was never noticed](dead-connection.md)
 - [Two equal values in a rotation passed for a swap](equal-values-unguard-a-move.md)
+- [A form stored the text `${filename}`](form-keeps-filename-variable.md)
 - [Saves through a proxy got 502, and those through CloudFront 403](gateways-meet-refusals.md)
+- [The documented cutover of an import missed changed tags](import-cutover-misses-changed-tags.md)
+- [One lagging member ended deltas, and whole saves kept it lagging](lagging-member-ends-deltas.md)
 - [The check of long turns allowed too little for held inquiries](long-turn-check-missed-a-second-look-up.md)
 - [Three omissions only warned](omissions-that-only-warned.md)
 - [Parity mended 3% of a table only if that was one stretch](parity-short-of-three-percent.md)
+- [A policy with Windows line ends came back as broken JSON](policy-comes-back-as-broken-json.md)
+- [A promotion drops arrived changes without asking](promotion-drops-a-pass-unasked.md)
+- [Public reads pushed refusals out of the audit log](public-reads-push-refusals-out-of-audit-log.md)
+- [The record of a move went while a member lacked it](record-of-a-move-goes-too-early.md)
+- [A rolling restart fails transfers that take over 10 s](rolling-restart-fails-long-transfers.md)
 - [`inspect --save-lost` left values out, and said nothing](save-lost-leaves-values-out.md)
 - [A working majority was dropped on another history's word](two-histories.md)
 - [`WRITTEN/SAVED` was in the thousands after a restart](written-per-saved-after-restart.md)
