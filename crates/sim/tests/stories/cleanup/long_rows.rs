@@ -189,10 +189,10 @@ fn recover_on_the_small_node(cluster: &mut Cluster) {
     cluster.sleep(secs(10));
     // A value that it has retained gets its name by a put, and so waits for room.
     if cluster.settle_strays(2, &[cluster.id(2)]).is_err() {
-        cluster.machines[2].settings.storage.capacity_bytes *= 4;
-        crate::forced::restart(cluster, 2);
-        cluster.sleep(secs(10));
-        cluster.settle_strays(2, &[cluster.id(2)]).unwrap();
+        for copy in ["0", "1", "2", "3"].into_iter().flat_map(|copy| (0..ROWS).map(move |number| name(copy, number))) {
+            cluster.insist(Request::Write(Cluster::write_of(&copy, None)));
+        }
+        cluster.eventually("no name", |cluster| cluster.settle_strays(2, &[cluster.id(2)]));
     }
 }
 
