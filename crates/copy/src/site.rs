@@ -13,7 +13,7 @@ use oncekv_api::{
     ErrorBody,
     copy::{
         Change, CopySettings, LargeValue, Lock, Note, Noted, Notes, Origin, Pieces, Plan, Progress, Read, Records,
-        Recoveries, State, record_bytes, take_record,
+        Recoveries, State, StoredNotes, record_bytes, take_record,
     },
     encode_pairs,
 };
@@ -202,9 +202,18 @@ impl<T: Transport> Site<T> {
 
     /// For the large value that this place has once all that is staged has been installed.
     pub(crate) async fn has_pieces(&self, key: &Key, order: Option<Order>) -> Result<bool> {
+        self.is_whole(key, |checked| Read::Pieces { key: key.clone(), order, checked }).await
+    }
+
+    /// The same, for a value of any size, whose bytes a node reads. It needs format 8.
+    pub async fn can_read(&self, key: &Key, order: Option<Order>) -> Result<bool> {
+        self.is_whole(key, |checked| Read::Readable { key: key.clone(), order, checked }).await
+    }
+
+    async fn is_whole(&self, key: &Key, step: impl Fn(Option<(Version, u64)>) -> Read) -> Result<bool> {
         let mut checked = None;
         loop {
-            match self.take(&mut self.read(key, &Read::Pieces { key: key.clone(), order, checked }).await?)? {
+            match self.take(&mut self.read(key, &step(checked)).await?)? {
                 Pieces::WholeUpTo(version, offset) => checked = Some((version, offset)),
                 found => return Ok(found == Pieces::Whole),
             }
@@ -215,9 +224,17 @@ impl<T: Transport> Site<T> {
         self.take(&mut self.read(&self.span().start, &Read::Recoveries).await?)
     }
 
+    /// By the site's clock, which its rules go by.
+    pub async fn now_unix_ms(&self) -> Result<u64> {
+        Ok(self.notes().await?.now_unix_ms)
+    }
+
     pub(crate) async fn notes(&self) -> Result<Notes> {
-        let mut body = self.fetch(self.request(Method::GET, "/v1/copy/notes", &[], Bytes::new())).await?;
-        Notes::decode(self.take(&mut body)?).map_err(|error| self.passing(error))
+        Notes::decode(self.stored_notes().await?).map_err(|error| self.passing(error))
+    }
+
+    pub(crate) async fn stored_notes(&self) -> Result<StoredNotes> {
+        self.take(&mut self.fetch(self.request(Method::GET, "/v1/copy/notes", &[], Bytes::new())).await?)
     }
 
     /// It fails with [`Error::Overtaken`] unless the note has that version, or with `None`, is absent.
@@ -275,7 +292,8 @@ impl<T: Transport> Site<T> {
 
     /// This and the next two take effect only while the plan has that version.
     pub(crate) async fn set_settings(&self, settings: &CopySettings, plan: Version) -> Result<()> {
-        self.change_table(Method::PUT, "/v1/copy/settings", json(settings), Some(plan)).await
+        let body = json(&CopySettings { copy_of: None, switch_eras: None, ..settings.clone() });
+        self.change_table(Method::PUT, "/v1/copy/settings", body, Some(plan)).await
     }
 
     /// Afterwards no client's write or expiry changes the prefix.

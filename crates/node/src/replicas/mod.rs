@@ -70,6 +70,7 @@ mod table;
 pub mod tick;
 pub mod tombstones;
 pub mod trail;
+mod unproven;
 mod versions;
 mod watchers;
 mod write;

@@ -8,12 +8,11 @@
 mod backup;
 
 use crate::{
-    attributes::now_unix_ms,
     cors::{self, Rule},
     error::failed,
     policy::Policy,
 };
-use oncekv_access::{Records, Registry};
+use oncekv_access::{Access, Records, Registry};
 use oncekv_gate::Gate;
 use oncekv_service::Service;
 use oncekv_types::{LATEST_UNIX_MS, MAX_VALUE_BYTES, ReceiptOptions};
@@ -35,6 +34,12 @@ pub struct BucketRecord {
     /// Format 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub policy: Option<Arc<Policy>>,
+    /// `recover` may have brought them back, so they allow nothing until they are confirmed or set again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cors_held: bool,
+    /// The same for the policy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_policy_held: bool,
     /// Format 5. Until it has had versioning or a lifecycle, its requests need no look at the cluster's rules.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rules: bool,
@@ -50,6 +55,12 @@ impl BucketRecord {
 
     pub fn is_being_deleted(&self) -> bool {
         self.mark.is_some()
+    }
+
+    fn set_held(&mut self, is_held: bool) -> bool {
+        let before = (self.is_cors_held, self.is_policy_held);
+        (self.is_cors_held, self.is_policy_held) = (is_held && !self.cors.is_empty(), is_held && self.policy.is_some());
+        before != (self.is_cors_held, self.is_policy_held)
     }
 
     fn unmarked(self) -> Self {
@@ -102,13 +113,18 @@ pub struct Catalog {
 
 impl Catalog {
     pub fn start(service: Arc<dyn Service>, gate: Arc<Gate>) -> Self {
-        let registry = Registry::start(service.clone(), "s3-buckets");
+        let registry = Registry::start(service.clone(), "s3-buckets", Some(BucketRecord::set_held));
         Self { registry, writer: service, gate, parsing: Arc::default() }
     }
 
     /// The same list, which makes its changes through `writer`.
     pub fn through(&self, writer: Arc<dyn Service>) -> Self {
         Self { writer, ..self.clone() }
+    }
+
+    /// The same list, for a client's change of this bucket. None applies once a lock of its keys has been answered.
+    pub fn unless_in_copy(&self, access: &Access, name: &str) -> Self {
+        self.through(access.unless_in_copy(self.writer.clone(), &format!("{name}/")))
     }
 
     pub fn exported(&self) -> Arc<dyn oncekv_access::Exported> {
@@ -160,7 +176,7 @@ impl Catalog {
     }
 
     pub async fn create(&self, name: &str, once: Option<&str>) -> S3Result {
-        let record = BucketRecord { created_unix_ms: now_unix_ms(), ..BucketRecord::default() };
+        let record = BucketRecord { created_unix_ms: self.gate.clocks().unix_ms, ..BucketRecord::default() };
         self.change(once, |buckets| {
             buckets.entry(name.into()).or_insert_with(|| record.clone());
             if buckets.len() > MAX_BUCKETS {
