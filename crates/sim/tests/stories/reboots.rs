@@ -56,6 +56,9 @@ fn once_a_node_has_been_silent_for_a_minute_the_others_may_reboot_in_turn() {
             for node in cluster.nodes().filter(|&node| node != 1) {
                 reboot(cluster, node);
                 serves_all(cluster, if node == 2 { 0 } else { 2 });
+                // With stand-ins, its ranges serve without it. The next reboot would then come together with this one.
+                let is_back = |cluster: &Cluster| cluster.metrics(node).replicas_recovering == 0;
+                assert!(cluster.run_until(secs(4), is_back), "n{node} is not back");
             }
 
             // Members that reboot together can't tell for how long they were away, and so whether it was recovered.
