@@ -17,8 +17,8 @@ Each figure is from a test with that one rule switched off, and then on. Placeme
 | A learner has a deadline | Simulator: it gets no entry, or a member that stays never ends its copy | Still a learner after 40 s | Gone, or a voter |
 | Strain must last 30 s | Model: 20 s of strain | The node loses a replica | It loses none |
 | Moves for strain have a budget | Model: six nodes of 48 are strained for minutes | 6.6% of the first minute's writes are copied | Under 2% in each of ten |
-| A backlog must last 10 s to move replicas | Model: each of 12 disks stalls every 12 s | 12 moves in two minutes | At most 2 |
-| No hand-over to a disk that has just stalled | Model: one disk stalls every 4 s | 389 hand-overs and 182 refusals in 80 s | At most 44 in all |
+| A backlog must last 10 s to move replicas | Model: each of 12 disks stalls every 12 s | 12 moves in two minutes | 3 |
+| No hand-over to a disk that keeps stalling | Model: one disk stalls every 4 s | 389 hand-overs and 182 refusals in 80 s | 37 and 12 |
 | An election's time doubles | Simulator: writes of 0.4 s | No leader in 60 s | 2.5 s |
 | Placement needn't wait for its first entry | Simulator: the system range's entries are held up | No placement | Within 3 s |
 
@@ -56,6 +56,7 @@ Nodes still try to hand over by themselves for stalls, 20 to 45 ranges a second 
 | Hold puts for two seconds in three while a learner trails | An earlier trial split in 9 s that way. Not kept: such a put is late by itself |
 | Put small imbalances of hot ranges under the budget too | Two of the model's tests failed, as the last steps after a real change trickled on for minutes. With credit for large moves, one passed by 0.1% and the other still failed |
 | | The guess behind it was wrong. Those small moves were not noise in the load. Each stall had narrowed the margin to a third, and moves for bytes then undid the result |
+| Wait 10 s after every stall, as in all the runs above | Three nodes that stalled in turn ended up with 15 of 21 ranges on one. In its stall no log batch was open, so it handed nothing over, and a put took 950 ms. Our guess is that the puts waited for reads. Now only a second stall starts the wait |
 | Let a strained leader wait for rested disks too | The nodes that never stalled ended up with most ranges, strained or not. So a leader in great need doesn't wait |
 | Measure the budget by all that disks write | With small saves, that was 28 times what they store |
 | Always split a busy range before it moves | Not built. The last range of ascending keys is always busy, so a drain would never end. Hence one order to split for each move that is given up, and times that double |

@@ -77,6 +77,8 @@ pub struct Node {
     /// When a report last said that entries queue for its disk, or that it has handed over its ranges for a short stall.
     pub backlogged_at: Option<Moment>,
     pub backlog_lasts: Streak,
+    /// Whether that came soon after the time before.
+    pub keeps_stalling: bool,
     /// Whether it has looked whole since it last started or was down. Its counts trail every move and split, so the
     /// latest alone would often say no.
     pub recovered: bool,
@@ -160,6 +162,20 @@ impl Node {
     /// Whether it is meant to hold a share of the data, though it may be down for a moment.
     pub fn has_share(&self, now: Moment, settings: &Settings) -> bool {
         self.listed && self.contact.is_some() && !self.draining && !self.is_dead(now, settings)
+    }
+
+    pub fn was_lately_backlogged(&self, now: Moment, settings: &Settings) -> bool {
+        self.backlogged_at.is_some_and(|at| now - at < settings.load_window)
+    }
+
+    pub fn note_backlog(&mut self, now: Moment, settings: &Settings) {
+        if self.metrics.backlogged {
+            if !self.backlog_lasts.holds() {
+                self.keeps_stalling = self.was_lately_backlogged(now, settings);
+            }
+            self.backlogged_at = Some(now);
+        }
+        self.backlog_lasts.note(now, self.metrics.backlogged);
     }
 
     pub fn is_synced(&self) -> bool {

@@ -50,13 +50,13 @@ impl Planner<'_> {
             && is_as_reachable
     }
 
-    /// No leader hands over to a node whose disk is behind. And one that has just stalled would soon hand everything back,
+    /// No leader hands over to a node whose disk is behind. And one that keeps stalling would soon hand everything back,
     /// which only a leader in great need still gains by.
     fn has_rested(&self, node: &Node) -> bool {
-        let is_recent = |at| self.now - at < self.settings.load_window;
+        let keeps_stalling = node.keeps_stalling && node.was_lately_backlogged(self.now, self.settings);
         let leader = self.node(self.leader);
         let is_in_need = leader.is_swamped() || (leader.strain.is_spared() && node.strain.is_at_ease());
-        !node.metrics.backlogged && (is_in_need || !node.backlogged_at.is_some_and(is_recent))
+        !node.metrics.backlogged && (is_in_need || !keeps_stalling)
     }
 
     fn must_leave(&self) -> bool {
