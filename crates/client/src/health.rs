@@ -17,6 +17,8 @@ const CONTRADICTS_WITHIN: Duration = Duration::from_millis(100);
 const DISBELIEVE_FOR: Duration = Duration::from_secs(2);
 /// Each replica is asked about a late node once in this time. One of them is asked more often, to hear its verdict.
 const INQUIRY_LASTS: Duration = Duration::from_millis(400);
+/// A node that stops gives its requests 10 s.
+const STOPS_WITHIN: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -28,8 +30,8 @@ pub(crate) struct Health {
     inquiries: HashMap<Url, Instant>,
     /// It fails probes that others answer.
     is_silent: bool,
-    /// Its machine has refused the last probe's connection. So it is stopping, or the open ones will break by themselves.
-    pub is_refusing: bool,
+    /// Since when its machine has refused the probes' connections. So it is stopping, or the open ones will break by themselves.
+    refuses_since: Option<Instant>,
     /// When another node named it as missing.
     named: Option<Instant>,
     contradicted: Option<Instant>,
@@ -121,6 +123,14 @@ impl Health {
         self.is_silent
     }
 
+    pub fn note_probe(&mut self, was_refused: bool) {
+        self.refuses_since = was_refused.then(|| self.refuses_since.unwrap_or_else(Instant::now));
+    }
+
+    pub fn may_be_stopping(&self) -> bool {
+        is_within(self.refuses_since, STOPS_WITHIN)
+    }
+
     /// Returns whether that is news, and is believed. It holds until the node answers.
     pub fn note_named(&mut self) -> bool {
         let is_doubted = is_within(self.answered, CONTRADICTS_WITHIN) || is_within(self.contradicted, DISBELIEVE_FOR);
@@ -131,5 +141,20 @@ impl Health {
 
     pub fn is_missing(&self) -> bool {
         self.named.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_refuses_probes_is_waited_for_only_as_long_as_a_stop_takes() {
+        let mut health = Health::default();
+        health.note_probe(true);
+        assert!(health.may_be_stopping());
+        health.refuses_since = Some(Instant::now() - STOPS_WITHIN);
+        health.note_probe(true);
+        assert!(!health.may_be_stopping());
     }
 }

@@ -223,7 +223,7 @@ impl Routes {
     pub fn is_gone_beside_others(&self, url: &Url, heeds_hearsay: bool) -> bool {
         let is_gone = |Node { health, .. }: &Node| match heeds_hearsay {
             true => health.is_silent() || health.is_missing(),
-            false => health.is_silent() && !health.is_refusing,
+            false => health.is_silent() && !health.may_be_stopping(),
         };
         self.nodes.get(url).is_some_and(is_gone) && !self.others_than(url).is_empty()
     }

@@ -6,7 +6,7 @@
 //! may be sent again.
 //!
 //! Any other request waits until the node is *silent*: another answers the same probe far sooner. A slow link, or a busy
-//! client, delays both. One that refuses the probe's connection is waited for, since it may be finishing its requests.
+//! client, delays both. One that refuses the probe's connection is waited for as long as a stop takes.
 
 use crate::{
     error::is_refused_connection,
@@ -137,8 +137,8 @@ impl Transport {
         let request = || self.request(&Call::new(Method::GET, "/healthz".into())).expect("the path is valid");
         loop {
             let answer = self.pool.send(url, request().0, &Default::default()).await;
-            self.routes().health(url).is_refusing =
-                matches!(&answer, Err(Failure::NotSent(cause)) if is_refused_connection(&**cause));
+            let was_refused = matches!(&answer, Err(Failure::NotSent(cause)) if is_refused_connection(&**cause));
+            self.routes().health(url).note_probe(was_refused);
             if answer.is_ok_and(|it| self.note_answer(url, it.headers()).is_ok()) {
                 return;
             }
