@@ -701,7 +701,6 @@ fn a_purge_erases_all_else_before_it_names_a_value_that_nobody_repairs() {
     let mut node = Node::loaded();
     let (deleted, damaged) = (node.blobs().remove(0), node.blobs().remove(1));
     let dead = [node.peer[&deleted.version].clone()];
-    node.rig.store.delete(&deleted.key, &node.rig.record(&deleted.key)).unwrap();
     let in_place = node.peer[&damaged.version].bytes()[..32].to_vec();
     for path in PATHS {
         node.bays(|bays| {
@@ -710,8 +709,8 @@ fn a_purge_erases_all_else_before_it_names_a_value_that_nobody_repairs() {
             }
         });
     }
-    node.rig.reopen().unwrap();
-    node.wait(1);
+    node.restart();
+    node.rig.store.delete(&deleted.key, &node.rig.record(&deleted.key)).unwrap();
     assert_eq!((node.rig.read([damaged.clone()]), node.count_on_drives(&dead)), (vec![None], 1));
     assert!(matches!(node.purge(), Erasing::Failed(why) if why.contains(&format!("{:?}", damaged.key.name()))));
     assert_eq!(node.count_on_drives(&dead), 0);
