@@ -59,7 +59,7 @@ impl Findings {
                 == Some(Some(true))
         {
             let problem = "Nothing expires by a rule, since `recover` may have undone changes of the rules";
-            let step = "check `oncekv rule show` and the buckets' lifecycles; then `oncekv rule confirm`";
+            let step = "check `oncekv rule show`, `oncekv key list`, and the buckets' lifecycles and policies; then `oncekv rule confirm`";
             findings.add(problem.into(), Some(step.into()));
         }
         if status.has_undone_rules() {

@@ -135,8 +135,8 @@ pub const BUGS: [Bug; 92] = [
         name: "copy-takes-batches",
         edit: (
             "crates/node/src/writes/copies.rs",
-            "rules.is_copy(&clause.key)",
-            "rules.is_copy(&clause.key) && rules.is_copy(&command.key)",
+            "is_such(&clause.key)",
+            "is_such(&clause.key) && is_such(&command.key)",
         ),
     },
     Bug {
