@@ -1,0 +1,66 @@
+# What the fixes of 0.8.0 cost in speed
+
+Release 0.7.0 (`c7bb0e58`) against `91eee926`. Documents are saved as fast as before. Autosaves read up to 10% slower on one VM, but 1% slower on a second, where the rig found the nodes' CPU unchanged.
+Two small costs showed in every comparison of their kind: an autosave writes 2% more to a reference disk, and in the rig the client spends 1 to 3% more CPU. No answer was wrong, and no request failed.
+
+A save that is sent as edits now has its base checked, by one more CRC in the client and in the leader. Each delta looks up its range's voters, and a get has two more headers. A shared call has one more timer
+in the client, the leader reads the clocks for each batch of proposals, and a write looks whether its client has left. These were not timed one by one.
+
+## In turn, the release first
+
+Cells have each run, in order. *µs* is the CPU of all three nodes for an operation. **Bold** marks a median that is worse than the release's worst run.
+
+| Case | Build | Rate | p99, ms | µs | The client's µs |
+|---|---|---|---|---|---|
+| `documents` on reference disks, MB/s | 0.7.0 | 103.4, 101.8, 102.5 | 316, 384, 382 | 764, 728, 829 | 260, 254, 278 |
+| | New | 103.5, 103.3, 104.5 | 340, 401, 342 | 781, **844**, 944 | 269, **291**, 307 |
+| `autosave` on reference disks, MB/s | 0.7.0 | 676, 689, 606 | 15.4, 15.6, 16.5 | 374, 363, 417 | 214, 206, 232 |
+| | New | 626, 595, 611 | 17.3, **17.2**, 16.9 | 401, 427, **418** | 229, 241, **234** |
+| Autosaves in memory, 1,000/s | 0.7.0 | 43.9, 43.8, 40.0 | 35, 34, 42 | 192, 192, 209 | 116, 118, 127 |
+| | New | 41.4, **39.7**, 39.7 | 38, 42, 40 | 201, 209, 209 | 125, 127, 129 |
+| The same with `--edits` | 0.7.0 | 46.9, 46.8, 42.9 | 36, 33, 38 | 178, 181, 194 | 107, 109, 114 |
+| | New | 45.2, 42.2, 43.8 | 37, 39, 37 | 179, 190, 191 | 107, 113, 116 |
+| Puts of 8 KiB, 1,000/s | 0.7.0 | 59.4, 54.8, 50.5 | 19.1, 20.2, 20.8 | 143, 156, 162 | 56, 60, 63 |
+| | New | 58.2, 50.4, 53.7 | 19.2, 21.0, **20.9** | 144, 162, 155 | 58, 64, 62 |
+| The same with `--rate=20000` | 0.7.0 | 20.0 | 5.9, 7.2, 7.9 | 304, 317, 321 | 65, 67, 73 |
+| | New | 20.0 | 7.1, 7.0, 10.3 | 289, 306, 318 | 59, 65, 72 |
+| Gets of 8 KiB, 1,000/s | 0.7.0 | 136, 133, 120 | 7.1, 7.3, 8.8 | 72, 73, 76 | 45, 46, 50 |
+| | New | 131, 122, 128 | 7.6, 8.2, 7.8 | 73, 78, 76 | 46, 51, 49 |
+| The same with `--plain-http` | 0.7.0 | 108.3, 104.9, 102.3 | 10.7, 11.4, 11.6 | 108, 113, 112 | 65, 68, 70 |
+| | New | 100.8, 104.7, **102.0** | 11.8, 11.2, **11.8** | 116, 112, **114** | 71, 69, **70** |
+
+The p99 is of puts, in all but the cases of gets. This VM grew slower: in its third turn the release lost up to 15%. That counts against the build that goes second.
+
+## The new build first, on another VM
+
+| `autosave` on reference disks | 0.7.0 | New |
+|---|---|---|
+| MB/s | 664, 676, 504 | 657, 697, 636 |
+| Put p99, ms | 16, 15, 19 | 17, 16, 16 |
+| Bytes on disk for a put | 2,359; 2,381; 2,259 | **2,415**; 2,523; 2,389 |
+| The same on the first VM | 2,363; 2,371; 2,358 | 2,437; **2,394**; 2,382 |
+
+There the rig also ran, whose short turns cancel such drift. These are the new build's shares of the release's CPU, for each pass. The nodes' 90% intervals are up to 0.04 each way.
+
+| | The nodes | The client |
+|---|---|---|
+| `autosave` | 1.00, 0.97, 1.02, 0.99 | 1.03, 1.01, 1.03, 1.01 |
+| `edit` | 1.00, 1.02 | 1.02, 1.03 |
+| `put` | 0.99 | 1.03 |
+| `get` | 0.99 | 1.02 |
+
+Two more passes were cut off by our limit of 55 s, and their figures lost. The CPU of documents and gets over plain HTTP were not timed again, so their rises are neither confirmed nor ruled out.
+The cause of the added bytes was not traced. Not timed: TLS, S3, large values and overload.
+
+## Method
+
+Each VM was fresh, had 32 AMD EPYC cores, and ran nothing else. Each build is a plain `cargo build --release --locked -p oncekv`, with its own client and default settings. They took three turns each, with no warm-up, and each case had a fresh cluster.
+The text is the release's own Markdown, Rust, Python and TypeScript, 12.7 MB, so the rates don't compare with those of other entries.
+
+```sh
+sudo bench/run.py documents autosave --seconds 8 --disk-gib 2 --text FILE
+bench/rig.py autosave CASE --build OLD --build NEW --rounds 20 --workers 128 --disk-gib 6 --text FILE
+```
+
+The cases in memory are `autosave`, `edit`, `put` and `get` of `bench/counts.py`, with 2,000 open drafts and `--load=200MB --workers=512 --duration=7s`.
+On the first VM, a wrapper around `Cluster.bench` read the processes' CPU clocks each second, and left out the steady phase's first and last.
