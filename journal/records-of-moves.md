@@ -39,7 +39,7 @@ emptying a trash folder would make no room on a full node. For the same reason a
 - The first design had only the first two places. Seed 778 lost a document that was edited and moved while its node was down for under a second: the log sends no value that is no longer current.
 - A copy first handed blobs on, and then retained what was left. Seed 34528 lost a document whose old name had meanwhile been given another's blobs, beyond a split that the node had missed.
 - The third place was at first where the entry arrives, and not where it applies. In seed 65398 the value came to that key by an earlier entry of the same message.
-- A tester found that the old name of an S3 object stayed in the receipts of its upload's parts, that a mirror's target kept all old names, and that an old name in no folder ended the points of its whole range.
+- A check of the change found that the old name of an S3 object stayed in the receipts of its upload's parts, that a mirror's target kept all old names, and that an old name in no folder ended the points of its whole range.
 - `recover` was to give every retained value its new name. But a value from before a save may be another document, if its name was deleted and put again, and would then turn up under a stranger's key.
   Only the very version that was moved gets the new name.
 - It was to replace the item under the new name, as the move had. That item may itself have been moved away, and be the last copy. It now takes only a free name.
