@@ -6,4 +6,10 @@
 
 **Cause.** A node no longer gives names as it forces a range. The command does that afterwards, but only for survivors whose replicas' states have a format, and a node of 0.7.0 drops that field as it passes them on.
 
-**Open.** It has no case, since that would need release 0.7.0.
+**Fix.** If no survivor shows a format, the command asks each at its own address, or else goes by the status. If one is upgraded, it refuses, and names that node.
+
+**What is left.** The command of 0.7.0 gives no names on upgraded nodes. They keep the values, and the new command finds them later.
+
+**Test.** By hand, beside release 0.7.0.
+
+**Cost.** None once the asked node is upgraded.

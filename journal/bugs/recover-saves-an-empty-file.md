@@ -6,4 +6,8 @@
 
 **Cause.** `StrayStep::Read` is answered with `Response::Found`. `/v1/maintenance` sends that as JSON, which leaves out a `Value`'s bytes. The command doesn't compare them with the fingerprint. The simulator sends no JSON, so its stories pass.
 
-**Open.** The case is `recover-saves-an-empty-file`.
+**Fix.** The bytes have an answer of their own, in parts. The command compares them with the fingerprint before it saves and drops the value.
+
+**Test.** `the_bytes_of_a_nameless_value_reach_the_command`.
+
+**Cost.** None.

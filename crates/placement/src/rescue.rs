@@ -85,6 +85,8 @@ pub struct Plan {
     pub with_lost_drives: Vec<String>,
     /// The survivors that can be asked for their [strays](crate::strays).
     pub with_strays: Vec<NodeId>,
+    /// Whether all nodes are known to hold access keys and policies once the system range is recovered. Release 0.7.0 doesn't.
+    pub holds_access: bool,
 }
 
 /// `ask` sends requests at the same time, and gives their answers in order.
@@ -150,7 +152,18 @@ pub async fn plan<E: From<String>>(
         |it: &Survivor, node| it.state.format.is_some_and(|at| it.node == node || at >= Format::EIGHTH);
     let with_strays =
         survivors.iter().copied().filter(|&node| found.iter().any(|it| shows_that_it_can(it, node))).collect();
-    Ok(Plan { rescues, unreachable, partial, too_few, written_off, with_away_drives, with_lost_drives, with_strays })
+    let holds_access = found.iter().any(|it| it.state.format >= Some(Format::EIGHTH));
+    Ok(Plan {
+        holds_access,
+        rescues,
+        unreachable,
+        partial,
+        too_few,
+        written_off,
+        with_away_drives,
+        with_lost_drives,
+        with_strays,
+    })
 }
 
 /// The first step of carrying a plan out, after the [`WAIT`]. Whoever goes ahead has vouched for all that `oncekv node vouch` asks.

@@ -73,7 +73,7 @@ async fn lost_nodes(cluster: &Cluster, unreachable: &[String]) -> Result<Vec<Nod
 }
 
 /// The node that answers comes last.
-async fn known_nodes(cluster: &Cluster) -> Result<Vec<NodeInfo>> {
+pub async fn known_nodes(cluster: &Cluster) -> Result<Vec<NodeInfo>> {
     match cluster.maintain(Request::Routes(Span::system())).await? {
         Response::Routes { nodes, .. } => Ok(nodes),
         other => bail!("asked for routes, and got {other:?}"),

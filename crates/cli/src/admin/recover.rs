@@ -7,7 +7,7 @@ use super::cut_off;
 use super::{
     audit::{LOST_PIECES, find_all_broken},
     describe,
-    strays::MovedValue,
+    strays::{MovedValue, ensure_none_hidden},
 };
 use crate::{
     connect::Cluster,
@@ -29,6 +29,9 @@ use std::collections::{BTreeMap, BTreeSet};
 const REQUESTS_AT_ONCE: usize = 512;
 const HELD_ACCESS: &str = "A revoked access key or a deleted policy may return. So access keys, and buckets' policies and CORS \
     rules, are held until `oncekv rule confirm`: check them first. This command's key and the first admin key go on working.";
+const UNHELD_ACCESS: &str = "A revoked access key or a deleted policy may return, and may work at once: nothing is sure to hold \
+    them until the upgrade to format 8 is finished. Check access keys, and buckets' policies and CORS rules, straight \
+    afterwards; then run `oncekv rule confirm`.";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -72,6 +75,8 @@ struct Plan {
     nameless_values: Option<usize>,
     #[serde(skip)]
     with_strays: Vec<NodeId>,
+    #[serde(skip)]
+    holds_access: bool,
     /// It is no part of the code, since a survivor may yet learn that some have committed.
     #[serde(skip)]
     unapplied: Vec<Unapplied>,
@@ -158,7 +163,7 @@ impl Options {
                  key, as those of `oncekv put` do, for about six minutes. `oncekv status` shows that, and it ends unaided.",
             );
         }
-        plan.steps.iter().filter(|step| step.rescue.range.id == RangeId::SYSTEM).for_each(|_| warn(HELD_ACCESS));
+        plan.steps.iter().filter(|step| step.rescue.range.id == RangeId::SYSTEM).for_each(|_| warn(plan.access()));
         let broken = broken_large_values(cluster).await;
         let recovered = counted(plan.steps.len() as u64, "range");
         cluster.report(
@@ -206,11 +211,23 @@ impl Plan {
                 lost.join(", ")
             );
         }
-        let rescue::Plan { unreachable, partial, with_lost_drives, rescues, with_strays, .. } = plan;
+        let rescue::Plan { unreachable, partial, with_lost_drives, rescues, with_strays, holds_access, .. } = plan;
+        if with_strays.is_empty() {
+            ensure_none_hidden(cluster, &unreachable).await?;
+        }
         let asked = if rescues.is_empty() { &with_strays[..] } else { &[] };
         let (held, _) = strays::list(&mut asker(cluster), asked, false).await.map_err(anyhow::Error::msg)?;
         let (nameless_values, steps, unapplied) = (Some(held.len()).filter(|&count| count > 0), Vec::new(), Vec::new());
-        let mut plan = Self { unreachable, partial, with_lost_drives, nameless_values, with_strays, steps, unapplied };
+        let mut plan = Self {
+            unreachable,
+            partial,
+            with_lost_drives,
+            nameless_values,
+            with_strays,
+            holds_access,
+            steps,
+            unapplied,
+        };
         plan.set_steps(rescues);
         Ok(plan)
     }
@@ -231,6 +248,10 @@ impl Plan {
         };
         self.unapplied = rescues.iter().flat_map(|rescue| &rescue.unapplied).map(Unapplied::of).collect();
         self.steps = rescues.into_iter().map(step).collect();
+    }
+
+    fn access(&self) -> &'static str {
+        if self.holds_access { HELD_ACCESS } else { UNHELD_ACCESS }
     }
 
     fn keys_to_check(&self) -> impl Iterator<Item = String> {
@@ -283,7 +304,7 @@ impl Plan {
                 .into(),
         );
         if self.steps.iter().any(|step| step.rescue.range.id == RangeId::SYSTEM) {
-            lines.push(HELD_ACCESS.into());
+            lines.push(self.access().into());
             lines.push(
                 "Changes of rules, versioning and lifecycles may be undone. Check them afterwards: nothing expires by them \
                  until `oncekv rule confirm`, and a range whose rules were undone takes no writes."

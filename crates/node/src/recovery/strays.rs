@@ -104,12 +104,13 @@ async fn await_open_moves(cx: &Cx) -> Served<u64> {
     }
 }
 
-/// With the attributes that its move would have left it.
+/// With the attributes that its move would have left it, and the checksum of its bytes, which an edited item lacks.
 async fn read(Sources { cx, repair, .. }: &Sources<'_>, id: &Key) -> Served<Option<(Item, Value)>> {
     let record = cx.env(|env| env.store.view().item(id))?.filter(|_| Span::retained().contains(id));
     let Some(record) = record else { return Ok(None) };
     let value = reads::values(cx, repair, &[&record.item], record.locate_all(id).collect()).await?.remove(0);
-    let mut item = record.item;
+    let value = value.ok_or(Error::Unreadable)?;
+    let mut item = Item { fingerprint: value.fingerprint(), tail: None, ..record.item };
     [retained::MOVE, EXPIRES].into_iter().for_each(|name| _ = item.attributes.remove(name));
-    Ok(Some((item, value.ok_or(Error::Unreadable)?)))
+    Ok(Some((item, value)))
 }

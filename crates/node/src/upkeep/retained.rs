@@ -1,6 +1,9 @@
 //! Releases each [retained] value once this node has no need of it.
 
-use super::moves::{ASKED_AT_ONCE, LOOK_EVERY, REST_FACTOR, ask};
+use super::{
+    ended_batches,
+    moves::{ASKED_AT_ONCE, LOOK_EVERY, REST_FACTOR, ask},
+};
 use crate::{
     cx::Cx,
     records::page,
@@ -13,7 +16,10 @@ use oncekv_service::{Request, Response, Stray};
 use oncekv_storage::{Result, View};
 use oncekv_types::{Destination, Item, Key, Move, Span};
 use oncekv_wire::Op;
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 pub enum Verdict {
     /// This node lacks a key that may have the value now.
@@ -30,10 +36,21 @@ pub async fn release_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
         cx.sleep(rest).await;
         let began = cx.now();
         if cx.with(|replicas, _| std::mem::take(&mut replicas.may_retain)) {
-            let is_needless =
-                async |(item, moved)| Ok(matches!(judge(&cx, &router, item, moved).await?, Verdict::Needless));
+            let has_released = AtomicBool::new(false);
+            let is_needless = async |(item, moved)| {
+                let is_needless = matches!(judge(&cx, &router, item, moved).await?, Verdict::Needless);
+                has_released.fetch_or(is_needless, Relaxed);
+                Ok(is_needless)
+            };
             if survive(release(&cx, is_needless).await)? != Some(true) {
                 cx.with(|replicas, _| replicas.may_retain = true);
+            }
+            if has_released.load(Relaxed) {
+                // A restart would bring them back, and with the other replicas lost nothing could tell them from strays.
+                cx.env(|env| env.store.request_checkpoint());
+                // The notes of those moves would call them torn. This may have to wait for a range, and so comes second.
+                survive(ended_batches::sweep(&cx, &router, |_| true).await)?;
+                cx.env(|env| env.store.request_checkpoint());
             }
         }
         rest = LOOK_EVERY.max((cx.now() - began) * REST_FACTOR);

@@ -11,7 +11,7 @@ use crate::{
 use oncekv_replication::Command;
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Dice, Shape, ms, secs};
-use oncekv_types::{Action, Fingerprint, Keep, Key, Operation, Source, Value};
+use oncekv_types::{Action, Change, Condition, Fingerprint, Keep, Key, Operation, Patch, Source, Value, Write};
 use oncekv_wire::{Message, Op, RowKind};
 use std::collections::BTreeSet;
 
@@ -629,5 +629,48 @@ fn a_moved_value_stays_deleted_though_the_survivor_replays_its_move() {
         cluster.start(0);
         lose(cluster, [1, 2]);
         assert_eq!([&name(0), "front-z", &name(NAMES - 1), "front-0"].map(|name| value_of(cluster, name)), [None; 4]);
+    });
+}
+
+/// An edited item has no checksum of its bytes.
+#[test]
+fn an_edited_value_whose_names_are_both_taken_is_saved() {
+    tell_on_ranges(3, true, |cluster| {
+        let from = name(0);
+        version(cluster.put(0, "front-z", 100));
+        let patch = Patch::new(b"end 0 4\nmore".to_vec().into(), Vec::new()).unwrap();
+        version(cluster.call(0, Request::Write(Write::new(key(&from), Change::Patch(patch), Condition::default()))));
+        cluster.eventually("not verified", Cluster::verify);
+        let ([leader, other, behind], value) = (leave_behind_at(cluster, &from, "front-z"), value_of(cluster, &from));
+        rename(cluster, &from, "front-z");
+        version(cluster.put(leader, &from, 100));
+        cluster.sleep(secs(1));
+        assert_eq!(cluster.retained(behind), 1);
+        assert_eq!(lose_and_save(cluster, [leader, other]).1, [value.unwrap()]);
+    });
+}
+
+#[test]
+fn no_moved_value_comes_back_if_the_survivor_has_caught_up_and_is_killed_soon_after() {
+    tell_on_ranges(3, true, |cluster| {
+        let [leader, other, behind] = members(cluster, "front-z");
+        cluster.kill(behind);
+        cluster.sleep(secs(3));
+        version(cluster.put(leader, &name(0), 100));
+        rename(cluster, &name(0), "front-y");
+        rename(cluster, &name(1), "front-z");
+        cluster.insist(Request::Write(Cluster::write_of("front-z", None)));
+        cluster.sleep(secs(3));
+        cluster.start(behind);
+        cluster.wait_until_healthy();
+        cluster.eventually("not verified", Cluster::verify);
+        cluster.sleep(secs(3));
+        cluster.kill(behind);
+        [leader, other].into_iter().for_each(|node| cluster.destroy(node));
+        cluster.start(behind);
+        let (named, saved) = cluster.recover_and_list();
+        [leader, other].into_iter().for_each(|node| cluster.take_over(node));
+        assert_eq!([&name(0), &name(1), "front-z"].map(|name| value_of(cluster, name)), [None; 3]);
+        assert_eq!((named.len(), saved.len()), (0, 0), "{named:?}");
     });
 }
