@@ -6,4 +6,8 @@
 
 **Cause.** Changed settings are stored in a new note before any row is staged (`stage_settings`, in `copy/src/settings.rs`). A full cluster refuses that note, so no round begins. A standby's restore always stores one.
 
-**Open.** `cases/full-target-stalls-after-a-new-rule.py` shows it.
+**Fix.** If that note is refused for lack of room, the plan says `only_removes`, and the round or the restore goes on with removals alone. No rule or policy can harm a row that has gone. Even a moved value waits, though it needs no room, as its new name may lie under an outdated rule. Each round tries the note again.
+
+**Cost.** A full standby whose settings have changed can't seal. Its restore stages the deletes, and `--install-now` installs them.
+
+**Test.** `a_target_with_no_room_for_new_settings_gets_deletes_and_nothing_else` and `a_standby_with_no_room_for_settings_takes_an_increment_of_deletes`.

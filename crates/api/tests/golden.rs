@@ -53,6 +53,8 @@ fn a_copy_s_notes() {
         staged_settings: Some(5),
         settings_seen: Some(6),
         took_over: Some((Origin::Cluster([7; 16]), 8)),
+        only_removes: false,
+        has_refused_settings: false,
         ..Plan::new(Origin::Backups, 1, 2, 3)
     });
     insta::assert_snapshot!(golden);

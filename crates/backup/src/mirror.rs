@@ -193,7 +193,13 @@ async fn check_readable(target: &Cluster, site: &Site<Http>) -> Result<()> {
     Ok(())
 }
 
-fn report_promotion(output: &Cluster, Promotion { progress, is_whole }: Promotion, more: &str) -> Result<()> {
+fn report_promotion(output: &Cluster, promotion: Promotion, more: &str) -> Result<()> {
+    let Promotion { progress, is_whole, has_refused_settings } = promotion;
+    if has_refused_settings {
+        warn(
+            "The target has refused the source's rules or buckets. Nothing expires there, and no bucket has a policy. Check them all, and set them again",
+        );
+    }
     if !is_whole {
         warn(
             "The target may have no state that its source has had: it was incomplete, had diverged, or has been through `recover`",

@@ -87,8 +87,8 @@ impl<T: Transport> Site<T> {
 /// An earlier call may have noted its install or its settings, and failed to hear of that.
 fn catch_up(plan: &mut Noted<Plan>, notes: &Notes) {
     let Some(now) = &notes.plan else { return };
-    let Plan { installed, due_settings, staged_settings, .. } = now.note;
-    if now.note == (Plan { installed, due_settings, staged_settings, ..plan.note.clone() }) {
+    let Plan { installed, due_settings, staged_settings, only_removes, .. } = now.note;
+    if now.note == (Plan { installed, due_settings, staged_settings, only_removes, ..plan.note.clone() }) {
         *plan = now.clone();
     }
 }
@@ -187,11 +187,17 @@ impl<T: Transport> Feed<T> {
     /// For up to [`MAX_ROWS`](oncekv_api::copy::MAX_ROWS) and [`MAX_BYTES`](oncekv_api::copy::MAX_BYTES). Each key's rows must be in the
     /// order of its history, or the reverse.
     pub async fn stage(&self, rows: &[StagedRow]) -> Result<Vec<Outcome>> {
+        if self.only_removes() && rows.iter().any(|it| it.row.is_some()) {
+            return Ok(vec![Outcome::NoSpace; rows.len()]);
+        }
         self.writer.stage(self.round, rows, false).await
     }
 
     /// For a row with no content. The chunks have the sizes of its `parts` in eight big-endian bytes each, and then its value.
     pub async fn stage_large(&self, row: &StagedRow, parts: u32, chunks: Chunks) -> Result<Outcome> {
+        if self.only_removes() {
+            return Ok(Outcome::NoSpace);
+        }
         self.writer.stage_large(self.round, row, LargeValue { parts, checksum: None }, chunks, false).await
     }
 
@@ -199,8 +205,13 @@ impl<T: Transport> Feed<T> {
     pub async fn stage_settings(&mut self, settings: &CopySettings) -> Result<()> {
         let (site, plan) = (&self.writer.site, self.plan.as_mut().expect("it has locked the prefix"));
         catch_up(plan, &site.notes().await?);
-        let id = site.stage_settings(&plan.note, settings).await?;
-        site.revise(plan, |plan| plan.staged_settings = Some(id)).await
+        let mut staged = plan.note.clone();
+        site.stage_settings(&mut staged, settings).await?;
+        site.revise(plan, |plan| *plan = staged).await
+    }
+
+    fn only_removes(&self) -> bool {
+        self.plan.as_ref().is_some_and(|plan| plan.note.only_removes)
     }
 
     /// Gives the prefix these settings, and all that has been staged. That is the state which `mark` names from now on.
@@ -222,6 +233,8 @@ impl<T: Transport> Feed<T> {
             seal: Some(seal),
             due_settings,
             staged_settings: None,
+            only_removes: false,
+            has_refused_settings: false,
             round: self.round + 1,
             target_seen: Some(plan_point(&stamps)),
             ..plan.note.clone()

@@ -28,6 +28,8 @@ pub struct Promotion {
     pub progress: Option<Progress>,
     /// The target has a state that its source has had.
     pub is_whole: bool,
+    /// See [`Plan::has_refused_settings`].
+    pub has_refused_settings: bool,
 }
 
 /// Once it has returned, no write of a mirror or a restore applies, however long that has stalled.
@@ -54,7 +56,11 @@ pub(crate) async fn promote_if<T: Transport>(
             // A switch has locked it and has not ended, or `recover` has lost its plan.
             (None, None) if target.settings().await?.copy_of.is_some() => {
                 let is_whole = is_only_locked(target, &notes).await?;
-                return target.unlock(None).await.map(|()| Promotion { progress: None, is_whole });
+                return target.unlock(None).await.map(|()| Promotion {
+                    progress: None,
+                    is_whole,
+                    has_refused_settings: false,
+                });
             }
             (None, None) => Err(Error::Unfit("the target has no copy of exactly this prefix")),
             (Some(plan), _) if plan.note.state == State::Promoted => {
@@ -63,7 +69,8 @@ pub(crate) async fn promote_if<T: Transport>(
                 let is_whole = is_whole || is_only_locked(target, &notes).await?;
                 target.unlock(Some(plan.version)).await?;
                 let behind = |it: Progress| Progress { lag_seconds: lag_seconds(&plan), ..it };
-                return Ok(Promotion { progress: notes.progress().map(behind), is_whole });
+                let has_refused_settings = plan.note.has_refused_settings;
+                return Ok(Promotion { progress: notes.progress().map(behind), is_whole, has_refused_settings });
             }
             (Some(plan), _) if plan.note.state == State::Promoting => {
                 if generation.is_none() {
@@ -148,6 +155,7 @@ async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<P
             base,
             pieces_seen: plan.pieces_seen,
             took_over: plan.took_over,
+            has_refused_settings: plan.has_refused_settings,
             ..Plan::new(plan.source, plan.generation, plan.round, plan.eras)
         };
     };

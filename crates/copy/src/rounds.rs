@@ -8,7 +8,7 @@
 use crate::{
     Divergence, Error, Event, Result, Site, Transport, layout,
     mirror::Shared,
-    settings::content_digest,
+    settings::{content_digest, only_adds_buckets},
     site::{json, plan_point},
 };
 use futures_util::{
@@ -137,7 +137,7 @@ impl Rounds {
     }
 
     /// A source that is a copy has half of a batch while it installs a round. So its cut must fall between two installs.
-    /// It must fall between two changes of the settings as well.
+    /// It must fall between two changes of the settings as well, other than new buckets.
     async fn cut<T: Transport>(&mut self, shared: &Shared<T>) -> Result<(CutView, CopySettings)> {
         let (source, deadline) = (&shared.source, shared.now() + shared.pace.budget);
         // Those of a copy are seldom still the same after a round.
@@ -152,8 +152,11 @@ impl Rounds {
             };
             let (seals, later) = join(source.installed_seals(), source.settings()).await;
             match cut {
-                Some(cut) if seals.as_ref() == Ok(&self.installed_seals) && later.as_ref() == Ok(&settings) => {
-                    return Ok((cut, settings));
+                Some(cut)
+                    if seals.as_ref() == Ok(&self.installed_seals)
+                        && later.as_ref().is_ok_and(|it| only_adds_buckets(&settings, it)) =>
+                {
+                    return Ok((cut, later?));
                 }
                 Some(cut) => source.close_cut(&cut.cursor).await,
                 None => {}
@@ -198,7 +201,7 @@ impl Rounds {
         }
         let seal = Seal { round: number, gives: Some(SourceState::Cut(plan_point(&cut))), unix_ms: Some(unix_ms) };
         checked.installed_unix_ms = checked.seal.replace(seal).and_then(|last| last.unix_ms);
-        (checked.settings, checked.base) = (Some(settings), None);
+        (checked.settings, checked.base, checked.has_refused_settings) = (Some(settings), None, false);
         let has_stored = checked.staged_settings.take().is_some() || plan.note.due_settings.is_some();
         if let Some(starts) = layout::better_starts(&cut, &checked.starts) {
             (checked.generation, checked.starts) = (checked.generation + 1, starts);
@@ -232,7 +235,7 @@ async fn name_cut<T: Transport>(
     name(&shared.target, plan, Some(settings), open, see).await
 }
 
-/// Parts stage nothing of a round until this has staged its settings.
+/// Parts stage nothing but removals until this has staged the round's settings.
 async fn name<T: Transport>(
     target: &Site<T>,
     plan: &mut Noted<Plan>,
@@ -242,9 +245,10 @@ async fn name<T: Transport>(
 ) -> Result<()> {
     let mut named = Plan { cut: Some(cut), ..plan.note.clone() };
     see(&mut named);
-    if let Some(settings) = settings.filter(|it| named.settings_seen != Some(content_digest(it))) {
+    if let Some(settings) = settings.filter(|it| named.only_removes || named.settings_seen != Some(content_digest(it)))
+    {
         target.drop_stored(&named).await;
-        named.staged_settings = Some(target.stage_settings(&named, settings).await?);
+        target.stage_settings(&mut named, settings).await?;
         named.settings_seen = Some(content_digest(settings));
     }
     target.revise(plan, |plan| *plan = named).await

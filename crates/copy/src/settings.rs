@@ -8,7 +8,7 @@
 //! 3. The seal is written. If a policy was left out, the new settings are due once the rows are installed.
 
 use crate::{Error, Result, Site, Transport, join::has_changed, site::json};
-use oncekv_api::copy::{CopySettings, DueSettings, MAX_NOTE_BYTES, Note, Noted, Plan, SettingsChunk};
+use oncekv_api::copy::{CopySettings, DueSettings, MAX_NOTE_BYTES, Note, Noted, Plan, SettingsChunk, State};
 use oncekv_types::{Expire, History, Key, PrefixRules, Rule, Rules, Space, Version, format, hash_bytes};
 use std::collections::BTreeSet;
 
@@ -39,7 +39,7 @@ impl<T: Transport> Site<T> {
         let due = due.map(|id| DueSettings { id, follows_rows: true });
         // So the next round writes them too, if this write is late.
         self.revise(plan, |plan| (plan.due_settings, plan.settings) = (due, None)).await?;
-        if let Err(error) = self.set_settings(&early, plan.version).await {
+        if let Err(error) = self.set_settings(&early, plan.version).await.map_err(|it| self.outlast_limit(it)) {
             if is_new && matches!(error, Error::Refused { .. }) {
                 let _or_the_next_command_will = self.write_due(plan, true).await;
             }
@@ -61,15 +61,26 @@ impl<T: Transport> Site<T> {
             self.revise(plan, |plan| plan.due_settings = Some(DueSettings { follows_rows: false, ..due })).await?;
         }
         // `recover` may have taken them, or the lock.
+        let mut is_refused = false;
         let is_lost = match self.load(due.id).await? {
             Some(settings) => match self.set_settings(&settings, plan.version).await {
                 Err(Error::Refused { code, .. }) if code == "not_a_copy" => true,
-                result => result.map(|()| false)?,
+                // Either no check came before this seal, or it is too late to wait for the cause to go.
+                Err(Error::Refused { .. })
+                    if plan.note.state == State::Promoting
+                        || plan.note.seal.as_ref().is_some_and(|seal| seal.gives.is_none()) =>
+                {
+                    self.write_harmless(settings, plan.version).await?;
+                    is_refused = true;
+                    true
+                }
+                result => result.map(|()| false).map_err(|it| self.outlast_limit(it))?,
             },
             None => true,
         };
         let written = |plan: &mut Plan| {
             (plan.due_settings, plan.settings) = (None, None);
+            plan.has_refused_settings |= is_refused;
             plan.seal.iter_mut().filter(|_| is_lost).for_each(|seal| seal.gives = None);
         };
         self.revise(plan, written).await?;
@@ -77,8 +88,37 @@ impl<T: Transport> Site<T> {
         Ok(())
     }
 
-    /// Before any row of a state with these settings is staged. Gives the next [`Plan::staged_settings`].
-    pub(crate) async fn stage_settings(&self, plan: &Plan, wanted: &CopySettings) -> Result<u64> {
+    /// A mirror keeps running while its source's settings are past a limit of the target.
+    fn outlast_limit(&self, error: Error) -> Error {
+        match error {
+            Error::Refused { code, message, .. } if code == "bad_body" => self.passing(message),
+            other => other,
+        }
+    }
+
+    /// In place of settings that were refused: their harmless part, or else that of the present ones.
+    async fn write_harmless(&self, refused: CopySettings, plan: Version) -> Result<()> {
+        let inherits_here = refused.inherits_here;
+        let has_versions = |it: &PrefixRules| {
+            it.rule.is_some_and(|rule| rule.history.is_some()) || it.bucket.iter().any(|it| it.versioning.is_some())
+        };
+        let keeps = refused.rules.values().chain([&refused.inherited]).any(has_versions);
+        match self.set_settings(&harmless(refused), plan).await {
+            Err(Error::Refused { .. }) => {}
+            result => return result,
+        }
+        let mut own = CopySettings { inherits_here, ..self.settings().await? };
+        if keeps {
+            own.rules.entry(self.prefix.clone()).or_default().rule.get_or_insert_default();
+            for rule in own.rules.values_mut().filter_map(|it| it.rule.as_mut()) {
+                rule.history = Some(History::default());
+            }
+        }
+        self.set_settings(&harmless(own), plan).await
+    }
+
+    /// Before any row of a state with these settings is staged. The caller must write the plan.
+    pub(crate) async fn stage_settings(&self, plan: &mut Plan, wanted: &CopySettings) -> Result<()> {
         let staged = match plan.staged_settings {
             Some(id) => self.load(id).await?,
             None => None,
@@ -90,7 +130,13 @@ impl<T: Transport> Site<T> {
             }
             None => wanted.clone(),
         };
-        self.store(plan, &settings).await
+        match self.store(plan, &settings).await {
+            Ok(id) => (plan.staged_settings, plan.only_removes) = (Some(id), false),
+            // Removals may be the only way to make room.
+            Err(Error::Full) => plan.only_removes = true,
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 
     /// Deletes the settings of earlier rounds that the plan doesn't name. No later plan can name them.
@@ -140,6 +186,33 @@ impl<T: Transport> Site<T> {
         });
         Ok(chunks.collect())
     }
+}
+
+/// Whether they differ at most by new buckets that delete and publish nothing. The later ones then suit any rows in between.
+pub(crate) fn only_adds_buckets(earlier: &CopySettings, later: &CopySettings) -> bool {
+    let mut rest = later.clone();
+    for (name, bucket) in &later.buckets {
+        let prefix = format!("{name}/");
+        let is_idle = |it: &PrefixRules| it.rule.is_none() && it.clone().harmless() == *it;
+        if !earlier.buckets.contains_key(name) && bucket.get(POLICY).is_none_or(|it| it.is_null()) {
+            rest.buckets.remove(name);
+            rest.serial_floor = earlier.serial_floor;
+        }
+        // The two tables are not written together.
+        if !earlier.rules.contains_key(&prefix) && later.rules.get(&prefix).is_some_and(is_idle) {
+            rest.rules.remove(&prefix);
+            rest.serial_floor = earlier.serial_floor;
+        }
+    }
+    rest == *earlier
+}
+
+/// They delete and publish nothing.
+fn harmless(mut settings: CopySettings) -> CopySettings {
+    for rules in settings.rules.values_mut().chain([&mut settings.inherited]) {
+        *rules = rules.clone().harmless();
+    }
+    without_changed_policies(settings, &CopySettings::default())
 }
 
 fn without_changed_policies(mut settings: CopySettings, other: &CopySettings) -> CopySettings {
@@ -199,6 +272,19 @@ mod tests {
     fn settings(rules: Value, buckets: Value) -> CopySettings {
         serde_json::from_value(json!({ "rules": rules, "inherited": {}, "serial_floor": 0, "buckets": buckets }))
             .unwrap()
+    }
+
+    #[test]
+    fn a_cut_may_fall_beside_a_new_bucket_but_not_beside_a_new_policy_or_rule() {
+        let earlier = settings(json!({}), json!({ "old": {} }));
+        let suits = |rules, buckets| only_adds_buckets(&earlier, &settings(rules, buckets));
+        let (both, public) = (json!({ "old": {}, "new": {} }), json!({ "policy": "all" }));
+        assert!(suits(json!({}), both.clone()));
+        assert!(!suits(json!({ "new/": { "rule": { "expire": { "after_s": 1, "since_unix_ms": 1 } } } }), both));
+        for buckets in [json!({ "old": {}, "new": public }), json!({ "old": public, "new": {} }), json!({ "new": {} })]
+        {
+            assert!(!suits(json!({}), buckets));
+        }
     }
 
     #[test]

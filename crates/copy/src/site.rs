@@ -22,6 +22,7 @@ use std::{convert::Infallible, pin::pin};
 
 /// Of a point in the plan. A larger one would have to give some ranges their neighbours' stamps.
 const POINT_BYTES: usize = 128 << 10;
+const SETTINGS: &str = "/v1/copy/settings";
 
 #[derive(Clone)]
 pub struct Site<T> {
@@ -90,6 +91,7 @@ impl<T: Transport> Site<T> {
 
     /// The body of a successful answer.
     async fn open(&self, request: Request) -> Result<Chunks> {
+        let has_settings = request.path.starts_with(SETTINGS);
         let response = self.transport.send(request).await;
         let response = response.map_err(|(Lost::NotSent(why) | Lost::Unknown(why))| self.passing(why))?;
         if (200..300).contains(&response.status) {
@@ -103,8 +105,8 @@ impl<T: Transport> Site<T> {
             412 => Error::Overtaken,
             507 => Error::Full,
             404 if code == "no_such_path" => refused("it needs release 0.7.0 or later".into()),
-            // The source of a large value may have broken off.
-            400 if code == "bad_body" => self.passing(message),
+            // The source of a large value may have broken off. For settings, it means a limit.
+            400 if code == "bad_body" && !has_settings => self.passing(message),
             400 | 401 | 403 | 409 | 413 if !code.is_empty() => refused(message),
             _ => self.passing(message),
         })
@@ -293,7 +295,7 @@ impl<T: Transport> Site<T> {
     /// This and the next two take effect only while the plan has that version.
     pub(crate) async fn set_settings(&self, settings: &CopySettings, plan: Version) -> Result<()> {
         let body = json(&CopySettings { copy_of: None, switch_eras: None, ..settings.clone() });
-        self.change_table(Method::PUT, "/v1/copy/settings", body, Some(plan)).await
+        self.change_table(Method::PUT, SETTINGS, body, Some(plan)).await
     }
 
     /// Afterwards no client's write or expiry changes the prefix.

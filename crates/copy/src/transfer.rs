@@ -25,6 +25,8 @@ pub(crate) struct Transfer<'a, T> {
     pub is_bulk: bool,
     /// Set before it sends any row.
     pub has_staged: &'a AtomicBool,
+    /// See [`Plan::only_removes`](oncekv_api::copy::Plan::only_removes).
+    pub only_removes: bool,
     /// From then on it stages only what takes no room. Installing that may make some.
     pub is_full: AtomicBool,
 }
@@ -47,6 +49,7 @@ impl<T: Transport> Transfer<'_, T> {
     }
 
     async fn stage_run(&self, mut left: Vec<Change>) -> Result<()> {
+        left.retain(|change| change.row.is_none() || !self.only_removes);
         for change in Vec::from_iter(left.extract_if(.., |change| change.is_present)) {
             if !self.has_pieces(&change).await? {
                 left.push(change);

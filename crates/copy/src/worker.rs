@@ -116,7 +116,7 @@ impl<T: Transport> Worker<T> {
             }
             // The next round stages them. They can't change while they can't be read.
             let is_news = |settings| plan.settings_seen.is_some_and(|seen| seen != content_digest(&settings));
-            if shared.source.settings().await.is_ok_and(is_news) {
+            if !plan.only_removes && shared.source.settings().await.is_ok_and(is_news) {
                 let error = shared.source.passing("its rules or buckets have just changed");
                 return self.pass(shared, plan, (part, version), Err(&error), None).await;
             }
@@ -172,7 +172,7 @@ impl<T: Transport> Worker<T> {
         let since = part.since.as_ref().or(plan.sealed_point()).filter(|since| since.has_tombstones_in(&cut.ranges));
         let start = part.backlog.as_ref().map_or(&span.start, |backlog| &backlog.from).clone();
         let (mut reached, time) = (start.clone(), budget.unwrap_or(shared.pace.budget));
-        let result = self.stage(shared, plan.round, cut, since, time, &mut reached).await;
+        let result = self.stage(shared, plan, cut, since, time, &mut reached).await;
         part.seen = Some(point.clone());
         if reached > start {
             let began = part.backlog.take().map_or(point, |backlog| backlog.began);
@@ -188,7 +188,7 @@ impl<T: Transport> Worker<T> {
     async fn stage(
         &self,
         shared: &Shared<T>,
-        round: u64,
+        &Plan { round, only_removes, .. }: &Plan,
         cut: &CutView,
         since: Option<&Point>,
         time: Duration,
@@ -197,7 +197,17 @@ impl<T: Transport> Worker<T> {
         let (is_bulk, writer, has_staged) = (since.is_none(), &self.writer, &self.has_staged);
         let (source, span) = (&shared.source.as_bulk(is_bulk), writer.span.from(reached));
         let target = LazyCut::new(writer.site.as_bulk(is_bulk), writer.span.clone());
-        let transfer = &Transfer { shared, source, cut, writer, round, is_bulk, has_staged, is_full: false.into() };
+        let transfer = &Transfer {
+            shared,
+            source,
+            cut,
+            writer,
+            round,
+            is_bulk,
+            has_staged,
+            only_removes,
+            is_full: only_removes.into(),
+        };
         let deadline = source.transport.now() + time;
         let changes = (Changes::new(source, cut, &target, span, since), true);
         let batches = stream::try_unfold(changes, async |(mut changes, is_first)| {

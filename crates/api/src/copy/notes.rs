@@ -119,6 +119,12 @@ pub struct Plan {
     /// The site from which the target last took over before this plan began, and the generation of that plan.
     #[cbor(n(19), decode_with = "format::strict")]
     pub took_over: Option<(Origin, u64)>,
+    /// The target had no room to stage the source's settings. So only removals may be staged, which suit any.
+    #[cbor(n(20), default, skip_if = "format::is_default")]
+    pub only_removes: bool,
+    /// The target has refused the settings of its seal, and has been given some that delete and publish nothing.
+    #[cbor(n(21), default, skip_if = "format::is_default")]
+    pub has_refused_settings: bool,
 }
 
 /// What shows whether `recover` has been at the ranges that have the pieces of large values. They lie apart from any prefix.
@@ -384,6 +390,8 @@ impl Plan {
             staged_settings: None,
             settings_seen: None,
             took_over: None,
+            only_removes: false,
+            has_refused_settings: false,
         }
     }
 

@@ -1,7 +1,7 @@
 //! A copy's rules and policies are those of its keys, wherever its command stops.
 
 use super::*;
-use crate::{copied_rules::bucket, http::exchange, locks};
+use crate::{copied_rules::bucket, http::exchange, locks, restored_histories::at_each};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use serde_json::json;
 use std::{sync::mpsc, thread, time::Duration};
@@ -26,6 +26,10 @@ fn set_public(node: Node, is_public: bool) -> u16 {
 
 fn is_public(site: &Cluster) -> bool {
     !locks::settings_of(site.node(1), "")["buckets"]["docs"]["policy"].is_null()
+}
+
+fn past_limit() -> Verdict {
+    Verdict::Answer(400, json!({ "error": "bad_body", "message": "by the test" }))
 }
 
 fn unavailable() -> Verdict {
@@ -135,11 +139,7 @@ fn a_policy_follows_its_rows_even_if_only_a_promotion_finishes_their_seal() {
     with_contract(&source);
     mirror(&source, &target, "--once").text();
     tidy_up(&source);
-    crate::restored_histories::at_each(
-        &relay,
-        SETTINGS,
-        |number| if number == 1 { Verdict::Pass } else { unavailable() },
-    );
+    at_each(&relay, SETTINGS, |number| if number == 1 { Verdict::Pass } else { unavailable() });
     let running = Running::start(&source, &target, "mirror.log");
     until("the rows are installed", || values(&target, ["contract"]) == ["private"]);
     drop(running);
@@ -170,6 +170,93 @@ fn rows_that_are_installed_with_no_seal_come_under_no_outdated_rule_or_policy() 
         assert_equal(&source, &target);
         assert_eq!((bucket(&target, "HEAD"), is_public(&target)), (200, false));
     }
+}
+
+/// As a full cluster does, for the notes that hold settings.
+fn refuse_stored_settings(relay: &Relay) {
+    relay.set(|line| match line.contains("PUT /v1/copy/notes?prefix=%00") && !line.contains("replaces") {
+        true => Verdict::Answer(507, json!({ "error": "no_space", "message": "by the test" })),
+        false => Verdict::Pass,
+    });
+}
+
+#[test]
+fn a_target_with_no_room_for_new_settings_gets_deletes_and_nothing_else() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    with_contract(&source);
+    mirror(&source, &target, "--once").text();
+    refuse_stored_settings(&relay);
+    source.run("rule set tmp/ --expire 90d").text();
+    put(&source, "tmp/later", "1");
+    source.run("mv tmp/contract tmp/moved").text();
+    remove(&source, "docs/salaries");
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("the delete is installed", || {
+        mirror(&source, &target, "--install-now").text();
+        values(&target, ["docs/salaries"]) == ["-"]
+    });
+    assert_eq!(values(&target, ["tmp/later", "tmp/moved"]), ["-"; 2]);
+    relay.set(|_| Verdict::Pass);
+    until("the rest has arrived", || values(&target, ["tmp/later", "tmp/moved"]) == ["1", "private"]);
+    assert_equal(&source, &target);
+}
+
+#[test]
+fn a_standby_with_no_room_for_settings_takes_an_increment_of_deletes() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    let restore = |name| source.run(&format!("restore --standby {name} --endpoint {}", target.endpoint()));
+    with_contract(&source);
+    source.run("backup '' 0.tar").text();
+    restore("0.tar").text();
+    refuse_stored_settings(&relay);
+    remove(&source, "docs/salaries");
+    source.run("backup '' 1.tar --since 0.tar").text();
+    restore("1.tar").text();
+    assert_equal(&source, &target);
+    put(&source, "tmp/later", "1");
+    source.run("backup '' 2.tar --since 1.tar").text();
+    restore("2.tar").fails_with("out of space");
+}
+
+#[test]
+fn a_promotion_ends_with_harmless_settings_if_the_target_refuses_those_of_its_rows() {
+    for refusals in [1, 2] {
+        let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+        with_contract(&source);
+        tidy_up(&source);
+        source.run("rule set kept/ --history").text();
+        ["1", "2"].iter().for_each(|text| put(&source, "kept/key", text));
+        let (told, release) = hold(&relay, SETTINGS, unavailable);
+        let running = Running::start(&source, &target, "mirror.log");
+        until("the rows have arrived", || told.try_recv().is_ok());
+        drop((running, release));
+        at_each(&relay, SETTINGS, move |number| if number <= refusals { past_limit() } else { Verdict::Pass });
+        let ran = target.command(&line(&target, "--promote --install-now")).output().unwrap();
+        let said = String::from_utf8_lossy(&ran.stderr);
+        assert!(ran.status.success() && said.contains("has refused the source's rules"), "{said}");
+        assert_eq!(everything(&source), everything(&target));
+        let rules = rules(&target).to_string();
+        assert!(!is_locked(&target) && !is_public(&target));
+        assert!(!rules.contains("after_s") && rules.contains("history"), "{rules}");
+    }
+}
+
+#[test]
+fn a_mirror_seals_although_a_bucket_is_created_beside_each_cut() {
+    let ((relay, source), [target]) = (Relay::with_cluster(), sites());
+    put(&source, "key", "1");
+    let port = source.node(1).s3_port();
+    at_each(&relay, "GET /v1/copy?", move |number| {
+        let endpoint = format!("http://127.0.0.1:{port}");
+        let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, format!("new-{number}"), "us-east-1");
+        let (bucket, key) = (bucket.unwrap(), Credentials::new(Node::OPEN.0, Node::OPEN.1));
+        let url = bucket.create_bucket(&key).sign(Duration::from_secs(3600));
+        assert_eq!(exchange(port, "PUT", &url.as_str()[endpoint.len()..], &[], b"").status, 200);
+        Verdict::Pass
+    });
+    let running = Running::start(&source, &target, "mirror.log");
+    until("the key is installed", || values(&target, ["key"]) == ["1"]);
+    drop(running);
 }
 
 #[test]
