@@ -23,6 +23,7 @@
 - [After a switch, a prefix's first rule never arrived](first-rule-after-a-switch-never-arrives.md)
 - [A full target never got the deletes that would make room](full-target-gets-no-deletes.md)
 - [A mirror sends a large value to a full target again and again](full-target-is-sent-a-large-value-for-ever.md)
+- [A full target gets no deletes once a rule has changed at the source](full-target-stalls-after-a-new-rule.md)
 - [A lost site left moved documents with neither name](lost-site-leaves-moved-keys-nameless.md)
 - [After `recover` of some ranges, each merge made a mirror diverge again](merge-after-recover-stops-a-mirror.md)
 - [A mirror that began in an outage exited, or copied nothing](mirror-begins-in-an-outage.md)
@@ -60,6 +61,7 @@
 - [A mirrored delete erased a null version that the source kept](mirrored-delete-erases-a-kept-null-version.md)
 - [A mirrored lifecycle outlived its bucket](mirrored-lifecycle-outlives-its-bucket.md)
 - [A mirrored rule deleted the target's own values](mirrored-rule-deletes-conflicts.md)
+- [A mirror sealed nothing while buckets kept being created](new-buckets-keep-a-mirror-from-sealing.md)
 - [While new history rules kept coming, a mirror finished no pass](new-rules-stall-a-mirror.md)
 - [An old mirror destroyed a version after `--promote`](old-mirror-destroys-a-version-after-promote.md)
 - [An old mirror set a rule after `--promote`](old-mirror-sets-rule-after-promote.md)
@@ -69,6 +71,7 @@
 - [Switching back to a rebuilt site could erase the older history](rebuilt-site-takes-the-older-history.md)
 - [`recover` lost a moved value unnamed, if the survivor applied the move only as its range was forced](recover-forces-a-move-s-target-before-its-source.md)
 - [After `recover`, a mirror undid a restore](recover-has-the-mirror-undo-a-restore.md)
+- [Settings that the target refused blocked its promotion for good](refused-settings-block-a-promotion.md)
 - [An edited value that was renamed often stopped all overwrites at a mirror](renamed-edited-value-stalls-a-mirror.md)
 - [A replaced null version stayed at the first site](replaced-null-version-stays-after-a-switch.md)
 - [After a restore, the old mirror locks the site that has taken over](restore-lets-an-old-mirror-lock-the-site-in-use.md)
@@ -257,7 +260,10 @@
 - [The preview of `recover` miscounted a restarted survivor's keys](preview-counts-too-few.md)
 - [`recover` refused its own code at an emptied node](previews-never-agree.md)
 - [`recover` applied a put that had been refused, and didn't say so](recover-applies-a-refused-write.md)
+- [During an upgrade, `recover` leaves a moved value with no name](recover-beside-an-old-node-names-no-stray.md)
 - [`recover` brought back a revoked key, and made a bucket public again](recover-brings-back-access.md)
+- [`recover` can't save a moved value that has been edited](recover-cannot-save-an-edited-value.md)
+- [During an upgrade, `recover` says that access is held, and it isn't](recover-claims-a-hold-beside-an-old-node.md)
 - [`recover` left a moved value with no name, though the survivor had retained it](recover-drops-a-retained-value-of-an-open-move.md)
 - [`recover` dropped a copy from before a split](recover-drops-copy-from-before-split.md)
 - [`recover` dropped moved values that a survivor had](recover-drops-moved-values.md)
@@ -271,6 +277,8 @@
 - [`recover` named, but lost, a value that had returned to an earlier name](recover-names-but-loses-a-value-that-returned-to-a-name.md)
 - [`recover` dropped keys that a survivor had, and named none](recover-names-too-few-keys.md)
 - [A rule that `recover` brought back deleted keys](recover-revives-a-rule.md)
+- [`recover` brings back keys, though the survivor had every write](recover-revives-keys-of-a-complete-survivor.md)
+- [`recover` saves a moved value as an empty file, and then drops it](recover-saves-an-empty-file.md)
 - [`recover` tore a batch that had ended, and named none of its keys](recover-tears-an-ended-batch-unnamed.md)
 - [`recover` undid a rule that keeps history, and later saves kept no version](recover-undoes-a-history-rule.md)
 - [A recovered range took "unknown" for "none"](recovered-range-forgets-its-flags.md)
@@ -313,6 +321,7 @@
 - [The client denied writes that had applied, and repeated one](client-denies-an-applied-write.md)
 - [The client gave up on an endpoint that served](client-gives-up-on-its-endpoint.md)
 - [The client leaves a stopping node that would have finished its request](client-leaves-a-node-that-is-finishing.md)
+- [The client waited for minutes for a stopping node that hung](client-waits-for-a-stopping-node-that-hangs.md)
 - [A proxy that compresses gave the TypeScript client wrong sizes and versions](compressing-proxy-misleads-typescript-client.md)
 - [`cp -r` ignored signals while it waited for a lease](cp-ignores-signals-at-a-lease.md)
 - [`cp -r` from the store stopped at one file that it had to refuse](cp-stops-at-a-refused-file.md)
@@ -330,6 +339,7 @@
 - [Writes of forked S3 clients were acknowledged and dropped](forked-workers-writes-dropped.md)
 - [A client whose machine was frozen applied a write twice](frozen-client-writes-twice.md)
 - [A hang-up left a download's hidden file](hang-up-leaves-a-hidden-file.md)
+- [A large put begins after its client has left (open)](large-put-begins-after-its-client-has-left.md)
 - [pyarrow's delete or copy applied twice after one broken connection](libcurl-resends-a-first-attempt.md)
 - [pyarrow's empty put, and its delete through a proxy, still applied twice](libcurl-resends-that-went-unseen.md)
 - [`mv -r --force` moved a new key over the one that had moved](mv-moves-a-new-key-over-the-moved-one.md)
@@ -508,6 +518,7 @@
 - [Under `--every`, a period's last value was dropped if its date was ahead](period-drops-a-value-dated-ahead.md)
 - [A put that waited for room committed after one that was dated later](puts-commit-out-of-date-order.md)
 - [A key's second save in a second was dated up to a second ahead](second-save-dated-ahead.md)
+- [A slow clock leaves the TypeScript client's first write in doubt (open)](slow-clock-leaves-a-first-write-in-doubt.md)
 - [A predecessor's rank, or its uptime, had its successor written off](slow-clock-successor-written-off.md)
 - [Keys expired early after slow clocks were set right in a second stop](slow-clocks-set-right-in-a-second-stop.md)
 - [Given-up nodes whose clocks stood still served again](stopped-clocks.md)
@@ -916,6 +927,7 @@
 - [Writes got 504 if the peer that passed them on fell silent](silent-go-between.md)
 - [A steady reader was closed as silent](steady-reader-taken-for-silent.md)
 - [A stream that failed at its end, or was too long, was stored](stream-stored-despite-its-error.md)
+- [`top` leaves out uploads in parts](top-misses-uploads-in-parts.md)
 - [Long answers and refusals were in no budget](uncounted-answers.md)
 - [An unknown `Oncekv-` header got 200](unknown-header-ignored.md)
 - [An import that was not marked as bulk slowed other writes](unmarked-import-slows-others.md)
