@@ -141,7 +141,14 @@ which may not be on record by then, and exits as the manual says. That happened 
 
 ## Leads that nobody has traced
 
-- Of 0.7.0: seeds 9006051 and 372779, and the soak's two 410s, [above](#the-last-checks-of-070).
+- Of 0.7.0: seed 9006051, [above](#the-last-checks-of-070).
+- Once, a batch copied a value into a prefix across ranges, both keys were deleted, and a scan of the old folder was open. `purge --prefix` said OK, and left the value.
+- A run of recoveries failed with "unannounced loss" (seed 1270, before later changes moved the seeds). Erased versions seemed to bring back an old value, which the check doesn't model.
+- Once `recover` refused the code of its own preview, 5 s after a node's start.
+- By reading: a point that is cut short also weakens a mirror's check for a rollback of some of its source's ranges. And `recover` of only the source's system range lets a mirror replace the target's last good rules and policies.
+- The simulator excuses both names of any moved value that `recover` names or saves, even in ranges that lost nothing. And any node that refuses puts excuses a cluster that stays degraded.
+- No test converts a mirror or a standby of 0.6.0 that has data of its own.
+- `rclone serve s3` can't be imported. It seems to answer a request for tags with the object.
 - Once, on a busy machine, both tests of an upgrade got 504s in the same second, in separate clusters, while nodes of 0.6.0 were stopping. A stall of the machine's disk would fit.
 - Sites that had switched under 0.5.0 were upgraded three times, and each run failed in its own way. Once the target lacked a current value after a `--once`, whose exit was not checked. The log was lost, and it didn't recur.
 - A fuzzer of histories with restores left eight keys without a version at a mirror's target.
