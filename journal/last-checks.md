@@ -147,6 +147,7 @@ which may not be on record by then, and exits as the manual says. That happened 
 - Once `recover` refused the code of its own preview, 5 s after a node's start.
 - By reading: a point that is cut short also weakens a mirror's check for a rollback of some of its source's ranges. And `recover` of only the source's system range lets a mirror replace the target's last good rules and policies.
 - The simulator excuses both names of any moved value that `recover` names or saves, even in ranges that lost nothing. And any node that refuses puts excuses a cluster that stays degraded.
+- With a full target and 100 KB of changed settings, the removals of moved names were not staged within 6 s, in two runs of three.
 - No test converts a mirror or a standby of 0.6.0 that has data of its own.
 - `rclone serve s3` can't be imported. It seems to answer a request for tags with the object.
 - Once, on a busy machine, both tests of an upgrade got 504s in the same second, in separate clusters, while nodes of 0.6.0 were stopping. A stall of the machine's disk would fit.
