@@ -3,7 +3,7 @@
 use crate::{Credentials, Grant, REFRESH_INTERVAL, Records, Registry, Role, Secret, Token, browser, holder::Holder};
 use http::{HeaderMap, header};
 use oncekv_service::Service;
-use oncekv_types::{Clocks, Error, Format, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
+use oncekv_types::{Clocks, Error, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
@@ -65,8 +65,6 @@ pub enum AccessError {
     #[error("this prefix is not a copy")]
     NotACopy,
     /// 409.
-    #[error("{0} needs format {1}; run `oncekv finish-upgrade`")]
-    NeedsFormat(&'static str, Format),
     /// 409.
     #[error(transparent)]
     BucketDiffers(oncekv_types::BucketDiffers),

@@ -31,15 +31,6 @@ pub trait Exported: Send + Sync {
         caller: &'a Grant,
         prefix: &'a str,
     ) -> BoxFuture<'a, Result<Box<RawValue>, AccessError>>;
-    /// For a mirror. It changes nothing, and says so, unless the record is `from`, or `to` already.
-    fn swap<'a>(
-        &'a self,
-        caller: &'a Grant,
-        through: Arc<dyn Service>,
-        name: &'a str,
-        from: Option<serde_json::Value>,
-        to: Option<serde_json::Value>,
-    ) -> BoxFuture<'a, Result<bool, AccessError>>;
 }
 
 const MALFORMED: AccessError = AccessError::Invalid("an access key in the backup is malformed");

@@ -29,5 +29,5 @@ pub use credentials::{BadToken, Credentials, Secret};
 pub use grant::{Grant, Role};
 pub use locks::{CopiedRules, copies};
 pub use registry::{REFRESH_INTERVAL, Records, Registry};
-pub use rules::{Expiries, parse_rules, portable};
+pub use rules::{Expiries, parse_rules};
 pub use tokens::{Action, Issued, Token};

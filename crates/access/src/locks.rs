@@ -185,7 +185,7 @@ pub(crate) fn locked(table: &Table) -> Table {
 }
 
 /// As they would be once every copy is promoted.
-pub(crate) fn exported(mut table: Table) -> Table {
+fn exported(mut table: Table) -> Table {
     copies(&table).keys().for_each(|prefix| _ = unlock(&mut table, prefix));
     let table = table.into_iter().map(|(prefix, rules)| (prefix, rules.exported()));
     table.filter(|(_, rules)| *rules != PrefixRules::default()).collect()

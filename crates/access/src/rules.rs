@@ -5,10 +5,10 @@ use crate::{
 };
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    BucketRules, Change, Condition, Error, Expire, Format, History, Item, Key, MAX_KEY_BYTES, NameHash, Outcome,
-    PageSize, PrefixRules, RULES, ReceiptOptions, Rule, Rules, Scan, ScanEntry, Space, Span, Write,
+    BucketRules, Change, Condition, Error, Expire, History, Item, Key, MAX_KEY_BYTES, NameHash, Outcome, PageSize,
+    PrefixRules, RULES, ReceiptOptions, Rule, Rules, Scan, ScanEntry, Space, Span, Write,
 };
-use serde_json::value::{RawValue, Value, to_raw_value};
+use serde_json::value::RawValue;
 use std::{
     collections::BTreeSet,
     num::NonZeroU64,
@@ -41,7 +41,7 @@ pub fn parse_rules(text: &RawValue) -> Result<Records<PrefixRules>, AccessError>
 }
 
 /// For a cluster whose values have no serials from this one.
-pub fn portable(table: Records<PrefixRules>) -> Records<PrefixRules> {
+fn portable(table: Records<PrefixRules>) -> Records<PrefixRules> {
     table.into_iter().map(|(prefix, rules)| (prefix, rules.portable())).collect()
 }
 
@@ -78,12 +78,6 @@ impl Expiries {
 }
 
 impl Access {
-    /// `None` if there are none.
-    pub async fn export_rules(&self) -> Result<Option<Box<RawValue>>, Error> {
-        let rules = portable(locks::exported(self.all_rules().await?));
-        Ok((!rules.is_empty()).then(|| to_raw_value(&rules).expect("records have text keys")))
-    }
-
     /// As of now.
     pub async fn all_rules(&self) -> Result<Records<PrefixRules>, Error> {
         self.rules.all().await
@@ -221,16 +215,11 @@ impl Access {
     }
 
     /// Adds those of a backup. It replaces and removes none.
-    pub async fn import_rules(
-        &self,
-        caller: &Grant,
-        saved: &Records<PrefixRules>,
-        format: Format,
-    ) -> Result<(), AccessError> {
+    pub async fn import_rules(&self, caller: &Grant, saved: &Records<PrefixRules>) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         let serial = self.next_serial().await?;
         self.change_rules(&*caller.guard(&self.service), "", |table| {
-            let serial = NonZeroU64::new(serial + locks::serial_offset(table)).filter(|_| format >= Format::SEVENTH);
+            let serial = NonZeroU64::new(serial + locks::serial_offset(table));
             for (prefix, rules) in saved.clone() {
                 let PrefixRules { rule, bucket, .. } = rules.restored_with(serial);
                 let present = table.entry(prefix).or_default();
@@ -238,36 +227,6 @@ impl Access {
             }
         })
         .await
-    }
-
-    /// For a mirror. It changes nothing, and says so, unless the prefix has `from`, or `to` already.
-    pub async fn swap_rules(
-        &self,
-        caller: &Grant,
-        through: &dyn Service,
-        prefix: &str,
-        from: Option<Value>,
-        to: Option<Value>,
-    ) -> Result<bool, AccessError> {
-        caller.require(Role::Admin)?;
-        let parse = |rules: Option<Value>| {
-            let table = Records::from_iter(rules.map(|rules| (prefix.into(), rules)));
-            parse_rules(&to_raw_value(&table).expect("it has text keys")).map(|mut table| table.remove(prefix))
-        };
-        let (from, to) = (parse(from)?, parse(to)?);
-        let swap = |table: &mut Records<PrefixRules>| {
-            if table.get(prefix).cloned().map(PrefixRules::portable) == from {
-                let present = table.entry(prefix.into()).or_default();
-                *present = to.clone().unwrap_or_default().in_place_of(present);
-            }
-        };
-        self.change_rules(through, prefix, swap).await?;
-        Ok(self.rules.cached(prefix).map(PrefixRules::portable) == to)
-    }
-
-    /// It changes no rule, but fails the write of any change that has read the table.
-    pub async fn rewrite_rules(&self, through: &dyn Service) -> Result<(), Error> {
-        self.rules.change(through, |_| Ok(())).await
     }
 
     /// Returns once the change holds for every write under the prefix that begins later.

@@ -4,7 +4,6 @@ mod batch;
 mod coding;
 pub mod copy;
 mod escape;
-pub mod mirror;
 mod rules;
 mod span;
 mod time;
@@ -28,13 +27,12 @@ pub type Attributes = std::collections::BTreeMap<String, String>;
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 14] = [
+pub const REQUEST_HEADERS: [&str; 13] = [
     ATTEMPT,
     ATTRIBUTES,
     CLUSTER,
     DATE,
     EXPIRES,
-    mirror::HEADER,
     MODIFIED,
     MODIFIED_SHARED,
     PRIORITY,
@@ -161,12 +159,6 @@ pub struct Record {
     /// Its put gave that date, as a restore's does. It comes only if it is asked for, and from format 5.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub modified_given: bool,
-    /// A mirror has stored it. It comes with `modified_given`, from release 0.6.0.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub mirrored: bool,
-    /// A batch may have moved or copied it here. This is its checksum, or empty if that is unknown. It comes as `mirrored` does.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub moved: Option<String>,
     /// That of the latest rule of expiry that was there when it was written. It comes as `id` does, from release 0.7.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rule_serial: Option<u64>,
@@ -198,7 +190,6 @@ pub struct Record {
 /// One line of a scan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(untagged)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are records")]
 pub enum ScanLine {
     Record(Record),
     Folder {

@@ -12,8 +12,8 @@
 //!
 //! A result depends on nothing but the arguments, and no key's bytes are used for another's.
 
-mod adopt;
 mod compress;
+mod copied;
 mod delta;
 mod digests;
 mod edits;
@@ -25,8 +25,8 @@ mod sent;
 mod sketch;
 mod step;
 
-pub use adopt::{adopt, adopt_on_base, fresh_delta, short_patch};
 use bytes::Bytes;
+pub use copied::{fresh_delta, short_patch};
 pub use digests::{Digests, sha256};
 pub use edits::{fold, patch, rebuild, rebuild_beside_base};
 pub use excerpt::Excerpt;

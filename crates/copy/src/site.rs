@@ -67,11 +67,7 @@ impl<T: Transport> Site<T> {
     /// `None` while any copy that shares keys with the prefix installs rows. Otherwise it changes before one next does.
     /// It has a number for the cluster, and one for each such copy.
     pub async fn installed_seals(&self) -> Result<Option<Vec<u64>>> {
-        match self.fetch(self.request(Method::GET, "/v1/copy/seals", &[], Bytes::new())).await {
-            // No cluster with a node of release 0.6.0 has a copy.
-            Err(Error::Refused { code, .. }) if code == "no_such_path" => Ok(Some(vec![0])),
-            answer => self.take(&mut answer?),
-        }
+        self.take(&mut self.fetch(self.request(Method::GET, "/v1/copy/seals", &[], Bytes::new())).await?)
     }
 
     pub(crate) fn request(&self, method: Method, path: &str, query: &[(&str, &str)], body: Bytes) -> Request {

@@ -7,7 +7,6 @@ use crate::{
     text,
 };
 use oncekv_history::{Condition, Outcome, Span};
-use oncekv_types::Format;
 use rand::{
     RngExt, SeedableRng,
     rngs::SmallRng,
@@ -47,7 +46,7 @@ pub struct Pace {
 pub enum Release {
     /// It may be unable to edit a value, to delete a prefix, or to make a batch.
     Any,
-    /// The last release has all that the load uses, too. It makes tokens, forms and tags only if format 7 is active as it begins.
+    /// The last release has all that the load uses, too.
     This,
 }
 
@@ -76,8 +75,7 @@ impl Crowd {
 
     pub fn mixed_with(client: &Client, prefix: &str, pace: Pace, seed: u64, oldest: Release) -> Self {
         let (mut crowd, client) = (Self::default(), client.sharing(Shared::new(&client.access, BREAK_ODDS)));
-        let is_seventh =
-            oldest == Release::This && client.status().is_ok_and(|it| it.formats().active >= Format::SEVENTH);
+        let is_seventh = oldest == Release::This;
         let has_browser = is_seventh && client.endpoint().s3.is_some();
         for id in (0..pace.clients).chain(has_browser.then_some(pace.clients + 2)) {
             // Among each node's clients, the second is impatient and the third speaks S3.

@@ -13,7 +13,7 @@ use crate::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::{CodedValue, MODIFIED, MODIFIED_SHARED, RESTORE, RESTORE_ID, RULE_SINCE, ZSTD_CODING, mirror};
+use oncekv_api::{CodedValue, MODIFIED, MODIFIED_SHARED, RESTORE, RESTORE_ID, RULE_SINCE, ZSTD_CODING};
 use oncekv_gate::Upload;
 use oncekv_types::{Change, Format, MAX_VALUE_BYTES, Patch, PatchedPut, Write};
 
@@ -29,7 +29,7 @@ impl Api {
 
     /// Says which codings this caller's puts may have, as RFC 7694 has it.
     pub(crate) fn offer_codings(&self, call: &Call, reply: &mut Reply) {
-        if self.refuses_codings.get().is_none() && self.gate.is_active(Format::SEVENTH) == Ok(true) {
+        if self.refuses_codings.get().is_none() {
             let codings = match call.grant.require(Role::ReadOnly) {
                 Ok(()) if self.gate.is_active(Format::EIGHTH) == Ok(true) => ALL_CODINGS,
                 Ok(()) => BOTH_CODINGS,
@@ -50,7 +50,6 @@ impl Api {
             let message = "this node excepts some keys from compression, so send the value as it is";
             return Err(Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_header", message));
         }
-        self.needs_format(Format::SEVENTH, "a put with a Content-Encoding")?;
         let large = self.large_for(call, &write);
         let (body, _for_body) = claimed_body(&large, MAX_VALUE_BYTES, upload, claims(headers)?).await?;
         let (change, _for_value) = match coded {
@@ -73,9 +72,8 @@ impl Api {
 }
 
 fn coded_value(headers: &HeaderMap) -> Result<CodedValue, Failure> {
-    let is_of_restore = |name: &&HeaderName| {
-        [MODIFIED, MODIFIED_SHARED, RESTORE, RESTORE_ID, RULE_SINCE, mirror::HEADER].contains(&name.as_str())
-    };
+    let is_of_restore =
+        |name: &&HeaderName| [MODIFIED, MODIFIED_SHARED, RESTORE, RESTORE_ID, RULE_SINCE].contains(&name.as_str());
     if let Some(name) = headers.keys().find(is_of_restore) {
         return Err(Failure::bad("bad_header", format!("a put with {name} must send its value as it is")));
     }

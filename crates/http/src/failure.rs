@@ -120,7 +120,6 @@ impl From<AccessError> for Failure {
             }
             Invalid(_) => (StatusCode::BAD_REQUEST, "bad_body"),
             OverlapsCopy => (StatusCode::CONFLICT, "overlaps_copy"),
-            NeedsFormat(..) => (StatusCode::CONFLICT, "old_format"),
             NotACopy => (StatusCode::CONFLICT, "not_a_copy"),
             BucketDiffers(_) => (StatusCode::CONFLICT, "bucket_differs"),
             NoSuchKey => (StatusCode::NOT_FOUND, "not_found"),

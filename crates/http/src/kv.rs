@@ -30,9 +30,6 @@ impl Api {
             let message = "a token can't give a value its date, S3's ETag or a checksum; this needs an access key";
             return Err(Failure::new(StatusCode::FORBIDDEN, "forbidden", message));
         }
-        if modified_unix_ms.is_some_and(|given| given.rule_since.is_some()) {
-            self.needs_format(oncekv_types::Format::SEVENTH, RULE_SINCE)?;
-        }
         let is_new = !call.head.headers.contains_key(oncekv_api::RESTORE);
         if let Some(given) = modified_unix_ms.filter(|_| is_new) {
             attributes.insert(PUT_AT.into(), put_now_for(given.unix_ms));

@@ -8,9 +8,9 @@ use crate::{
 };
 use http::StatusCode;
 use oncekv_api::LastRestore;
-use oncekv_gate::Upload;
+use oncekv_gate::{Start, Upload};
 use oncekv_service::{Request, Response};
-use oncekv_types::{Change, Condition, Error, Key, Space, Value, Write};
+use oncekv_types::{Change, Condition, Error, Key, Scan, ScanEntry, Space, Span, Value, Write};
 
 fn note_key(name: &str) -> Key {
     Key::new(Space::Internal, &format!("restored/{name}"))
@@ -31,11 +31,14 @@ impl Api {
                 call.service.call(Request::Get { key: note_key(&name), value: true }).await?
             {
                 let mut note: LastRestore = serde_json::from_slice(note.bytes()).map_err(|_| Error::Unreadable)?;
-                self.each_note(&call, length_key(""), |_, _, text| {
-                    note.prefix_lengths.push(serde_json::from_slice(text.bytes()).map_err(|_| Error::Unreadable)?);
-                    Ok(())
-                })
-                .await?;
+                let start = Start::New(Scan::of(Span::prefix(length_key(""))));
+                let mut pages = self.gate.scan(&call.service, call.caller(), start, true, None).await?;
+                while let Some(batch) = pages.next().await? {
+                    for entry in &batch.entries {
+                        let ScanEntry::Item { value: Some(text), .. } = entry else { panic!("{entry:?} is no note") };
+                        note.prefix_lengths.push(serde_json::from_slice(text.bytes()).map_err(|_| Error::Unreadable)?);
+                    }
+                }
                 return Ok(body::json(&note));
             }
         }

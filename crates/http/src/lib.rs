@@ -18,7 +18,6 @@ mod failure;
 mod kv;
 mod last_restore;
 mod metrics;
-mod mirror;
 mod note_names;
 mod page;
 mod patch;
@@ -50,7 +49,7 @@ use oncekv_access::{Access, Exported, Grant, Role};
 use oncekv_gate::{Caller, Gate, PartlyFailed, ShowsData, Upload, Urgency};
 use oncekv_large::ScanKeepAlives;
 use oncekv_service::{ClusterStatus, NodeMetrics, RecentRequests, Request, Response, Service};
-use oncekv_types::{Error, Format};
+use oncekv_types::Error;
 use query::Query;
 use router::Handler;
 use std::{
@@ -74,12 +73,8 @@ pub struct Api {
     watchers: readiness::Watchers,
     scan_keep_alives: Arc<ScanKeepAlives>,
     collections: pieces::Collections,
-    /// Held while a long record of a mirror is in memory, parsed.
-    swapping: tokio::sync::Mutex<()>,
     /// Held while a copy's settings are in memory, parsed.
     parsing_settings: tokio::sync::Mutex<()>,
-    /// The prefixes that were being mirrored here when the metrics could last read that.
-    mirrored: std::sync::Mutex<std::collections::BTreeSet<String>>,
 }
 
 /// A request whose sender is known.
@@ -130,9 +125,7 @@ impl Api {
             watchers: Default::default(),
             scan_keep_alives,
             collections: pieces::Collections::new(sweep_parts),
-            swapping: Default::default(),
             parsing_settings: Default::default(),
-            mirrored: Default::default(),
         })
     }
 
@@ -277,9 +270,6 @@ impl Api {
             Handler::Put if call.head.headers.contains_key(coded::VALUE) => {
                 Box::pin(self.put_coded(&call, name, upload)).await
             }
-            Handler::Put if call.head.headers.contains_key(oncekv_api::mirror::HEADER) => {
-                Box::pin(self.put_mirrored(&call, name, upload)).await
-            }
             Handler::Put => Box::pin(self.put(&call, name, upload)).await,
             Handler::Patch => Box::pin(self.patch(&call, name, upload)).await,
             Handler::Delete => Box::pin(self.delete(&call, name, upload)).await,
@@ -301,23 +291,11 @@ impl Api {
             Status => self.status_for(call).await,
             NodeMetrics => Ok(self.node_metrics_page().await),
             ClusterMetrics => self.cluster_metrics_page(&call).await,
-            ListNotes => self.list_notes(call).await,
-            WriteNote => self.write_note(call, upload).await,
-            ReadStored => self.read_stored(&call, upload).await,
-            WriteStored => self.write_stored(&call, upload).await,
-            Fence => mirror::fence(call).await,
-            ListRecords => self.list_records(&call).await,
-            SwapRecord => self.swap_record(&call, upload).await,
             CopySettings => self.copy_settings(call).await,
             LockCopy => self.lock_copy(call, upload).await,
             SetCopySettings => self.set_copy_settings(call, upload).await,
             UnlockCopy => self.unlock_copy(call).await,
             ListInstalledSeals => self.list_installed_seals(call).await,
-            ListCopyNotes | WriteCopyNote | ReadForCopy | WriteToCopy | StageLarge
-                if let Err(too_early) = self.needs_format(Format::SEVENTH, "a copy") =>
-            {
-                Err(too_early)
-            }
             ListCopyNotes => self.list_copy_notes(call).await,
             WriteCopyNote => self.write_copy_note(call, upload).await,
             ReadForCopy => self.read_for_copy(&call, upload).await,
@@ -347,15 +325,6 @@ impl Api {
             CollectPieces => self.collect_pieces(&call, upload).await,
             AuditPieces => self.audit_pieces(&call, upload).await,
         }
-    }
-
-    /// Refuses `what` until `format` is active.
-    fn needs_format(&self, format: Format, what: &str) -> Result<(), Failure> {
-        if self.gate.is_active(format)? {
-            return Ok(());
-        }
-        let message = format!("{what} needs format {format}; run `oncekv finish-upgrade`");
-        Err(Failure::new(StatusCode::CONFLICT, "old_format", message))
     }
 
     async fn readiness(&self) -> Result<Reply, Failure> {

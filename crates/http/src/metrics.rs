@@ -154,8 +154,7 @@ impl Api {
     }
 
     pub(crate) async fn cluster_metrics_page(&self, call: &Call) -> Result<Reply, Failure> {
-        let (status, (earlier, copies)) =
-            join(self.status(), join(self.mirrors(call), self.mirrored_copies(call))).await;
+        let (status, copies) = join(self.status(), self.mirrored_copies(call)).await;
         let page = cluster_page(&*status?);
         let gauge = |name, help| GaugeVec::new(Opts::new(name, help), &["prefix"]).expect(VALID);
         let lag =
@@ -163,15 +162,10 @@ impl Api {
         let comparing = gauge("oncekv_mirror_parts_comparing", "Parts that are being copied or compared in full");
         let conflicts =
             gauge("oncekv_mirror_conflicts", "Above 0 while the copy has diverged, and waits for --overwrite");
-        let earlier =
-            earlier.into_iter().map(|(prefix, it)| (prefix, it.lag_seconds, it.parts_comparing, it.conflicts));
-        let copies = copies
-            .into_iter()
-            .map(|(prefix, it)| (prefix, it.lag_seconds, it.parts_comparing, it.diverged.is_some().into()));
-        for (prefix, lag_seconds, parts_comparing, conflict_count) in earlier.chain(copies) {
-            lag.with_label_values(&[&prefix]).set(lag_seconds);
-            comparing.with_label_values(&[&prefix]).set(parts_comparing as f64);
-            conflicts.with_label_values(&[&prefix]).set(conflict_count as f64);
+        for (prefix, progress) in copies {
+            lag.with_label_values(&[&prefix]).set(progress.lag_seconds);
+            comparing.with_label_values(&[&prefix]).set(progress.parts_comparing as f64);
+            conflicts.with_label_values(&[&prefix]).set(progress.diverged.is_some().into());
         }
         [lag, comparing, conflicts].into_iter().for_each(|gauge| page.add(gauge));
         Ok(page.reply())

@@ -5,11 +5,11 @@ use crate::{
     body::{self, Reply},
     failure::Failure,
 };
-use oncekv_access::{AccessError, Credentials, Role, parse_rules, portable};
+use oncekv_access::{AccessError, Credentials, Role, parse_rules};
 use oncekv_api::{RegistriesRestored, SealedKeys};
 use oncekv_gate::Upload;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Error, Format, Key, Space, Span, unconfirmed_rules_key};
+use oncekv_types::{Error, Key, Space, Span, unconfirmed_rules_key};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -64,9 +64,7 @@ impl Api {
             let access_keys = self.access.export_keys().await?.map(|(count, sealed)| SealedKeys { count, sealed });
             let buckets = self.buckets.export().await?;
             let ((copied, _), has_unconfirmed_rules) = self.read_rules(call, self.access.rules_to_copy("")).await?;
-            // Until then, a node of release 0.6.0 may leave the values' serials out of a scan.
-            let serial_floor = Some(copied.serial_floor).filter(|_| self.gate.format() >= Format::SEVENTH);
-            let rules = if serial_floor.is_some() { copied.within } else { portable(copied.within) };
+            let (serial_floor, rules) = (Some(copied.serial_floor), copied.within);
             let rules =
                 (!rules.is_empty()).then(|| serde_json::value::to_raw_value(&rules).expect("records have text keys"));
             let cluster = self.service.cluster_id().map(|id| format!("{id:032x}"));
@@ -105,10 +103,7 @@ impl Api {
         }
         // Before the buckets, so that none is ever without its versioning.
         if let Some(rules) = rules {
-            self.access
-                .import_rules(&call.grant, &rules, self.gate.format())
-                .await
-                .map_err(|error| failure(error, &restored))?;
+            self.access.import_rules(&call.grant, &rules).await.map_err(|error| failure(error, &restored))?;
             restored.rules = rules.len() as u64;
         }
         if count > 0 {

@@ -5,15 +5,11 @@
 use crate::{AuditLevel, failure::Failure, traffic::OTHER};
 use http::{Method, StatusCode};
 use oncekv_access::{AccessError, Grant, Role};
-use oncekv_api::{copy, mirror};
-use oncekv_types::{MAX_BATCH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use oncekv_api::copy;
+use oncekv_types::{MAX_BATCH_BYTES, MAX_VALUE_BYTES};
 
 /// For a body that has no lists.
 const SHORT_BODY_BYTES: usize = 64 << 10;
-/// JSON may take six bytes for one.
-const MIRROR_READ_BYTES: usize = mirror::MAX_KEYS * (6 * MAX_KEY_BYTES + 32);
-/// The record that is there and the one that replaces it, either of which may fill the table of rules.
-const SWAP_BYTES: usize = (4 << 20) + SHORT_BODY_BYTES;
 /// The most values, and a record for each.
 const STAGED_BYTES: usize = copy::MAX_BYTES + (4 << 20);
 /// All the rules and buckets that a cluster may have.
@@ -35,13 +31,6 @@ pub(crate) enum Handler {
     Status,
     NodeMetrics,
     ClusterMetrics,
-    ListNotes,
-    WriteNote,
-    ReadStored,
-    WriteStored,
-    Fence,
-    ListRecords,
-    SwapRecord,
     CopySettings,
     LockCopy,
     SetCopySettings,
@@ -153,13 +142,6 @@ pub static ROUTES: &[Route] = {
         polled("/v1/status", Status).with_query().alone(),
         polled("/metrics", NodeMetrics).alone(),
         polled("/metrics/cluster", ClusterMetrics).alone(),
-        read("GET", "/v1/mirror", ListNotes, "mirror_notes").with_query(),
-        mirrored("PUT", "/v1/mirror", WriteNote, "mirror_notes").with_query().body(MAX_VALUE_BYTES),
-        read("POST", "/v1/mirror/read", ReadStored, "mirror_read").body(MIRROR_READ_BYTES),
-        mirrored("POST", "/v1/mirror/write", WriteStored, "mirror_write").body(mirror::MAX_BYTES),
-        mirrored("PUT", "/v1/mirror/fence", Fence, "mirror_notes").with_query(),
-        polled("/v1/mirror/records", ListRecords).audited(Some(AuditLevel::All)),
-        mirrored("PUT", "/v1/mirror/records", SwapRecord, OTHER).audited(ALWAYS).with_query().body(SWAP_BYTES),
         polled("/v1/copy", CopySettings).audited(Some(AuditLevel::All)).with_query(),
         admin("PUT", "/v1/copy", LockCopy).by(Role::Owner).with_query(),
         admin("DELETE", "/v1/copy", UnlockCopy).by(Role::Owner).with_query(),

@@ -22,7 +22,7 @@ use oncekv_large::{
     Cohort, Content, KeepAlive, Large, Manifest, PageKeepAlive, ScanKeepAlives, is_large, is_reserved, size_bytes,
 };
 use oncekv_service::Request;
-use oncekv_types::{Error, Folders, Format, Item, Key, Point, Scan, ScanEntry, Space, Span};
+use oncekv_types::{Error, Folders, Item, Key, Point, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64, sync::Arc, time::Duration};
 use tokio::time::timeout_at;
 
@@ -35,7 +35,7 @@ impl Api {
         let (values, attributes) = (call.query.flag("values")?, call.query.flag("attributes")?);
         let modified_given = call.query.flag("modified_given")?;
         let limit = call.query.parsed::<NonZeroU64>("limit", "a number above 0")?.map(u64::from);
-        let (start, span, cohort) = start(&mut call.query, &call.grant, self.gate.format())?;
+        let (start, span, cohort) = start(&mut call.query, &call.grant)?;
         let (start, scope) = self.with_points(start, &span, &mut call.query).await?;
         let wait = wait_time(&start, &mut call.query)?.map(|time| {
             let (gate, service, caller) = (self.gate.clone(), call.service.clone(), call.caller().clone());
@@ -64,7 +64,7 @@ impl Api {
             allowed,
             attributes,
             modified_given,
-            access: (values && attributes && self.gate.format() >= Format::SEVENTH).then(|| self.access.clone()),
+            access: (values && attributes).then(|| self.access.clone()),
             expiries: None,
             count: 0,
             retained: None,
@@ -102,11 +102,6 @@ impl Api {
                 return Err(bad_query("`since` can't go with a `delimiter`"));
             }
             None => Start::Changes(scan, None),
-            Some(text) if text == oncekv_api::mirror::SINCE_TOMBSTONES && scan.versions => {
-                let after_ms = query.parsed::<u64>("after", "a cluster time")?.unwrap_or(0);
-                let after = oncekv_types::ClusterTime(after_ms.min(oncekv_types::LATEST_UNIX_MS));
-                Start::Changes(scan, Some(Point::remembered_after(oncekv_types::Stamp::at(after))))
-            }
             Some(text) => {
                 let mut point = scope.decode(&text)?;
                 point.may_miss_deletes = query.flag("may_miss_deletes")? && point != Point::NOW;
@@ -130,7 +125,7 @@ fn wait_time(start: &Start, query: &mut Query) -> Result<Option<Duration>, Failu
 }
 
 /// Also gives the span of the whole scan, and its cohort.
-fn start(query: &mut Query, grant: &Grant, format: Format) -> Result<(Start, Span, Cohort), Failure> {
+fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Failure> {
     // It may be given again with a cursor, whose scan stays as it was begun.
     let versions = query.flag("versions")?;
     if let Some(text) = query.text("cursor") {
@@ -151,8 +146,7 @@ fn start(query: &mut Query, grant: &Grant, format: Format) -> Result<(Start, Spa
         return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
     }
     let scan = match versions {
-        true if format >= Format::SEVENTH => Scan::of_histories(span.clone()),
-        true => Scan::of_versions(span.with_histories()),
+        true => Scan::of_histories(span.clone()),
         false => Scan::of(span.clone()),
     };
     Ok((Start::New(Scan { folders, ..scan }), span, Cohort::now()))
@@ -229,7 +223,7 @@ impl Writer {
     /// The next batch's chunks, or the last line.
     async fn send(&mut self, mut pages: Pages) -> Result<(Vec<Chunk>, Next), Error> {
         if let Some(mut batch) = pages.next().await? {
-            // A bound with a zero byte can lie between a key and its kept versions. Before format 7, nodes don't mind that.
+            // A bound with a zero byte can lie between a key and its kept versions.
             batch.entries.retain(|entry| match entry {
                 ScanEntry::Folder(folder) => *folder < self.span.end,
                 _ => self.span.contains(entry.key()),
@@ -301,10 +295,6 @@ impl Writer {
             let name = entry.key().name().into_owned();
             let ScanEntry::Item { key, item, value } = entry else {
                 let line = match entry {
-                    ScanEntry::Deleted(key) if let Some(digest) = key.destroyed_digest() => ScanLine::Deleted {
-                        key: oncekv_api::mirror::destroyed(&key.client_key().name(), digest),
-                        deleted: false,
-                    },
                     ScanEntry::Deleted(_) => ScanLine::Deleted { key: name, deleted: true },
                     _ => ScanLine::Folder { prefix: name },
                 };
@@ -323,9 +313,6 @@ impl Writer {
                 modified: rfc3339(item.modified_unix_ms),
                 modified_shared: stored.is_some() && item.stamped.is_some_and(|stamped| stamped.shares_date),
                 modified_given: self.modified_given && item.is_restored() && !is_client_s(&item),
-                mirrored: self.modified_given && item.mirrored().is_some(),
-                moved: (self.modified_given && item.may_have_moved())
-                    .then(|| oncekv_large::checksum(&item).map(|it| format!("{it:x}")).unwrap_or_default()),
                 rule_serial: item
                     .stamped
                     .and_then(|it| it.rules)

@@ -8,7 +8,6 @@ use crate::{
 use http::{HeaderValue, header};
 use oncekv_access::Action;
 use oncekv_gate::Upload;
-use oncekv_types::Format;
 use serde::Deserialize;
 use serde_json::json;
 use std::{
@@ -31,7 +30,6 @@ impl Api {
         let Asked { prefixes, actions, expires } = self.read_json(call, upload).await?;
         let life = oncekv_api::parse_time(expires.as_deref().unwrap_or(USUAL_LIFE));
         let life = life.ok_or_else(|| Failure::bad("bad_body", "`expires` must be a time, such as 15m"))?;
-        self.needs_format(Format::SEVENTH, "a token")?;
         let issued = self.access.issue_token(&call.grant, prefixes, actions, life).await?;
         let token = &issued.token;
         call.caller().remark(format!("created {} for {:?}", token.id, token.prefixes));

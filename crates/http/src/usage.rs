@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::body::Frame;
 use oncekv_api::{Usage, UsageLine};
 use oncekv_gate::{Pages, Start};
-use oncekv_types::{Error, Folders, Format, Item, Key, Scan, ScanEntry, Span};
+use oncekv_types::{Error, Folders, Item, Key, Scan, ScanEntry, Span};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -33,10 +33,7 @@ impl Api {
         let delimiter = call.query.bound("delimiter")?;
         let prefix = call.only_prefix()?;
         let span = span_of(&prefix, "", "");
-        let scan = match self.gate.format() >= Format::SEVENTH {
-            true => Scan::of_histories(span.clone()),
-            false => Scan::of_versions(span.with_histories()),
-        };
+        let scan = Scan::of_histories(span.clone());
         let pages = self.gate.scan(&call.service, call.caller(), Start::New(scan), false, None).await?;
         let folders = (!delimiter.is_empty()).then_some(Folders { prefix_bytes: prefix.len() as u32, delimiter });
         let total = Usage { prefix, ..Usage::default() };
@@ -65,7 +62,7 @@ impl Sums {
         let began = Instant::now();
         while let Some(batch) = pages.next().await? {
             for entry in &batch.entries {
-                // A bound with a zero byte can lie between a key and its kept versions. Before format 7, nodes don't mind that.
+                // A bound with a zero byte can lie between a key and its kept versions.
                 if let ScanEntry::Item { key, item, .. } = entry
                     && self.span.contains(key)
                 {

@@ -49,16 +49,7 @@ impl Api {
             "DELETE" => {
                 call.grant.require(Role::Owner)?;
                 let write = self.write_with_id(call, path)?;
-                let change = match id(version) {
-                    VersionId::Named(version) if call.head.headers.contains_key(oncekv_api::mirror::HEADER) => {
-                        self.mirrored_erasure(call, write.key.clone(), version)?
-                    }
-                    id => Change::Erase(id),
-                };
-                match self.large(call).write(Write { change, ..write }).await? {
-                    Outcome::NotMirrored(_) => {
-                        Err(Failure::new(StatusCode::CONFLICT, "stale", "the key has been fenced since the point"))
-                    }
+                match self.large(call).write(Write { change: Change::Erase(id(version)), ..write }).await? {
                     Outcome::Unchanged => {
                         Err(Failure::new(StatusCode::NOT_FOUND, "not_found", "the key has no such version"))
                     }

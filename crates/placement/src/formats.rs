@@ -16,7 +16,7 @@ pub(crate) fn of_cluster(nodes: &[Node]) -> Formats {
     let next_step = |node: &Node| {
         let is_encrypted = node.info.as_ref().is_some_and(|info| info.is_encrypted);
         match node.metrics.formats {
-            stored if !is_encrypted || stored.active < Format::SEVENTH => Encryption::Optional,
+            _ if !is_encrypted => Encryption::Optional,
             Formats { encryption: Encryption::Optional, .. } => Encryption::Required,
             _ => Encryption::Active,
         }

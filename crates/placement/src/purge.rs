@@ -17,8 +17,6 @@ const MOVES_AT_ONCE: usize = 100;
 pub trait Carrier {
     /// Has a front end delete the pieces of large values that are dead, and moves the range bounds that have deleted keys' names.
     async fn collect_pieces(&mut self, beyond: Beyond) -> Result<(), String>;
-    /// Whether the cluster can list its moves.
-    fn has_moves(&self) -> bool;
     /// Spans that cover all keys, and how many of them to work on at once.
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String>;
     /// The front ends' keys that are named after those with this prefix.
@@ -92,8 +90,7 @@ pub struct Outcome {
 pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Result<Outcome, String> {
     let mut outcome = Outcome::default();
     let found = match &prefix {
-        Some(prefix) if carrier.has_moves() => find_moves(carrier, prefix).await,
-        Some(_) => Ok(Moves { rounds: Vec::new(), may_have_any: true, unrecorded_up_to: Some(Stamp(u64::MAX)) }),
+        Some(prefix) => find_moves(carrier, prefix).await,
         None => Ok(Moves::default()),
     };
     let (moves, failure) = found.map_or_else(|reason| (Moves::default(), Some(reason)), |moves| (moves, None));
@@ -109,8 +106,6 @@ pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Re
     if outcome.problems.is_empty() {
         outcome.problems.extend(erase_moves(carrier, moves.rounds).await.err().map(Problem::OldNames));
     }
-    // Given a prefix, release 0.6.0 leaves other keys' outdated rows in the index.
-    let covered = prefix.filter(|_| carrier.has_moves());
     // A node that joins meanwhile may copy names before any other node knows of the purge. Later ones are told of it.
     let mut seen = BTreeSet::new();
     loop {
@@ -124,7 +119,7 @@ pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Re
         if up.is_empty() {
             break;
         }
-        erase(carrier, up, id, &covered, &mut outcome).await;
+        erase(carrier, up, id, &prefix, &mut outcome).await;
     }
     outcome.purged.sort();
     Ok(outcome)

@@ -8,7 +8,7 @@ use crate::{
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use oncekv_access::Role;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Encryption, Format, Span};
+use oncekv_types::{Encryption, Span};
 use s3s::{S3Response, S3Result, dto::*, s3_error};
 use std::collections::BTreeSet;
 
@@ -21,7 +21,6 @@ impl Store {
         if self.gate.encryption() == Encryption::Active {
             return Ok(());
         }
-        error::needs_format(&self.gate, Format::SEVENTH)?;
         let nodes = match self.service.call(Request::Routes(Span::system())).await.map_err(failed)? {
             Response::Routes { nodes, .. } => nodes,
             other => panic!("a request for routes was answered with {other:?}"),

@@ -3,10 +3,10 @@
 use http::{HeaderName, HeaderValue, StatusCode, header::CONTENT_TYPE};
 use oncekv_access::AccessError;
 use oncekv_api::OVERLOAD;
-use oncekv_gate::{Gate, STALLED, UploadError};
+use oncekv_gate::{STALLED, UploadError};
 use oncekv_large::{CommitError, ReceiveError};
-use oncekv_types::{Error, Format, Limit};
-use s3s::{S3Error, S3ErrorCode, S3Result, StdError, s3_error};
+use oncekv_types::{Error, Limit};
+use s3s::{S3Error, S3ErrorCode, StdError, s3_error};
 use std::fmt::Display;
 
 pub const TOO_MANY_VERSIONS: &str = "MaxVersionsExceeded";
@@ -22,13 +22,6 @@ pub fn with_header(mut error: S3Error, name: HeaderName, text: &'static str) -> 
     let headers = [(name, text), (CONTENT_TYPE, "application/xml")];
     error.set_headers(headers.into_iter().map(|(name, text)| (name, HeaderValue::from_static(text))).collect());
     error
-}
-
-pub fn needs_format(gate: &Gate, format: Format) -> S3Result {
-    if gate.is_active(format).map_err(failed)? {
-        return Ok(());
-    }
-    Err(custom(StatusCode::CONFLICT, "OldFormat", format!("this needs format {format}; run `oncekv finish-upgrade`")))
 }
 
 /// The element for an error that the library has written without one. Some clients can't read such an error, and hide its code.
@@ -68,7 +61,6 @@ pub fn denied(error: AccessError) -> S3Error {
         AccessError::OverlapsCopy | AccessError::NotACopy | AccessError::BucketDiffers(_) => {
             s3_error!(InvalidBucketState, "{error}")
         }
-        AccessError::NeedsFormat(..) => custom(StatusCode::CONFLICT, "OldFormat", error),
         AccessError::TokenExpired => custom(StatusCode::FORBIDDEN, "ExpiredToken", error),
         AccessError::Invalid(_) => s3_error!(InvalidArgument, "{error}"),
         AccessError::NoCredentials

@@ -2,13 +2,12 @@
 
 use crate::{
     call::{Call, Reply, span},
-    error::{self, custom, denied},
+    error::{custom, denied},
     screen,
     store::Store,
 };
 use http::{StatusCode, Uri};
 use oncekv_access::{Grant, Role};
-use oncekv_types::Format;
 use s3s::{S3Error, S3Response, S3Result, dto::*, path::S3Path, s3_error};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -168,7 +167,6 @@ impl Call<'_> {
         if !policy.resources.iter().all(|resource| resource.starts_with(&own)) {
             return Err(malformed("a policy names only objects of its own bucket"));
         }
-        error::needs_format(&self.store.gate, Format::SEVENTH)?;
         let policy = std::sync::Arc::new(policy);
         self.set_in_bucket(&input.bucket, format!("policy {own} {}", policy.text), |it| {
             (it.policy, it.is_policy_held) = (Some(policy.clone()), false)

@@ -11,7 +11,7 @@ use crate::{
 use http::{HeaderName, StatusCode};
 use oncekv_access::Role;
 use oncekv_large::Staged;
-use oncekv_types::{Attributes, Change, Condition, Format, GivenDate, Item, Keep, Key, Outcome, VersionId};
+use oncekv_types::{Attributes, Change, Condition, GivenDate, Item, Keep, Key, Outcome, VersionId};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 use std::collections::BTreeMap;
 
@@ -114,7 +114,6 @@ impl Call<'_> {
     /// Gives the version's id, unless an earlier attempt was applied.
     async fn set_tags(&self, bucket: &str, name: &str, version: Option<&str>, tags: Tags) -> S3Result<Option<String>> {
         let key = self.key(Role::ReadWrite, bucket, name)?;
-        error::needs_format(&self.store.gate, Format::SEVENTH)?;
         let once = self.idempotency_key_for(|| format!("tags {version:?} {}", tags.text()))?;
         let target = self.conditional_target(key, once, false);
         let set = async {

@@ -256,7 +256,7 @@ pub enum Request {
     /// `Done`, at once. Tries to erase these flags, unless they have been renewed. It is never sent to another node.
     #[n(71)]
     CleanBundles(#[n(0)] Vec<oncekv_types::DirtyBundle>),
-    /// Format 5. As `Get`, but in place of a value that fits, it gives the blob for a [`MirrorChange`](oncekv_types::MirrorChange).
+    /// Format 5. `Unavailable`. A node of release 0.7.0 passes it on for the mirror of 0.6.0.
     #[n(110)]
     GetStored {
         #[n(0)]

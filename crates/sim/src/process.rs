@@ -126,7 +126,7 @@ impl Cluster {
         if let Event::Request { id, request, .. } = &mut event {
             // A batch then has blobs with different seeds, and with none.
             let hasher = oncekv_types::BlobHasher { seed: std::num::NonZeroU64::MIN | !id.0, least_bytes: 0 };
-            request.new_values().filter(|_| id.0 % 4 > 0).for_each(|value| hasher.hash(value, &process.node.outlook()));
+            request.new_values().filter(|_| id.0 % 4 > 0).for_each(|value| hasher.give_hash(value));
         }
         process.inbox.push(event);
         self.rouse(life);

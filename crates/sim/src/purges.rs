@@ -14,10 +14,6 @@ impl Carrier for Simulated<'_> {
         Ok(())
     }
 
-    fn has_moves(&self) -> bool {
-        self.0.is_upgraded()
-    }
-
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {
         Ok((vec![Span::all()], 1))
     }

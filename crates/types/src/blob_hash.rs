@@ -5,7 +5,7 @@
 //!
 //! Invariant: no client learns a seed. So a hash is no part of a [`Value`]'s encoding, and only peers' messages carry it.
 
-use crate::{Certainty, Format, Outlook, Value, hash_bytes};
+use crate::{Value, hash_bytes};
 use minicbor::{CborLen, Decode, Encode};
 use std::num::NonZeroU64;
 
@@ -34,10 +34,9 @@ pub struct BlobHasher {
 }
 
 impl BlobHasher {
-    pub fn hash(self, value: &mut Value, outlook: &Outlook) {
-        let is_allowed = outlook.certainty != Certainty::Unknown && outlook.format >= Format::SEVENTH;
+    pub fn give_hash(self, value: &mut Value) {
         // One that came compressed will be stored so.
-        if is_allowed && value.size_bytes() >= self.least_bytes && value.compressed().is_none() {
+        if value.size_bytes() >= self.least_bytes && value.compressed().is_none() {
             value.set_hash(Some(BlobHash::of(self.seed, value.bytes())));
         }
     }
@@ -49,16 +48,10 @@ mod tests {
     use crate::format::encode;
 
     #[test]
-    fn a_value_gets_a_hash_only_once_format_7_is_known_to_be_active_and_its_encoding_never_shows_it() {
+    fn a_value_s_encoding_never_shows_its_hash() {
         let (hasher, plain) = (BlobHasher { seed: NonZeroU64::MIN, least_bytes: 4 }, Value::new("blob".into()));
-        for (format, certainty, has_hash) in [
-            (Format::SIXTH, Certainty::Confirmed, false),
-            (Format::SEVENTH, Certainty::Unknown, false),
-            (Format::SEVENTH, Certainty::Confirmed, true),
-        ] {
-            let mut value = plain.clone();
-            hasher.hash(&mut value, &Outlook { format, certainty, ..Outlook::default() });
-            assert_eq!((value.hash().is_some(), encode(&value)), (has_hash, encode(&plain)));
-        }
+        let mut value = plain.clone();
+        hasher.give_hash(&mut value);
+        assert_eq!((value.hash().is_some(), encode(&value)), (true, encode(&plain)));
     }
 }

@@ -3,8 +3,7 @@
 //! Invariant: a change applies only if its key has not changed since its [`Ticket`] was taken. A worker takes that before it
 //! reads the source, so whatever the change replaces was read earlier. No clock and no stamp of the source is trusted.
 
-use crate::{Guard, Item, Key, Stamp, Value, Version, format};
-use bytes::{Buf, Bytes};
+use crate::{Guard, Item, Stamp, Value, Version, format};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU64;
@@ -31,12 +30,13 @@ pub struct Ticket {
     pub replaces: Option<Stamp>,
 }
 
+/// A node of release 0.7.0 passes one on for the mirror of 0.6.0. A leader of this release refuses it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct MirrorChange {
     /// As the source has it. `None` deletes.
     #[n(0)]
     pub item: Option<Item>,
-    /// The item's [own blob](Item::blob_beside_base), or no bytes.
+    /// The item's own blob, or no bytes.
     #[n(1)]
     pub blob: Value,
     #[n(2)]
@@ -76,47 +76,5 @@ impl Item {
     /// From format 6, it holds for every value that a batch has moved or copied to its key, until that is stored whole again.
     pub fn may_have_moved(&self) -> bool {
         self.has_moved_base() || self.stamped.is_some_and(|it| it.origin.is_some() && it.mirrored.is_none())
-    }
-
-    /// The blob that gives its value to somebody who has the earlier one that it keeps, if it needs any.
-    pub fn blob_beside_base(&self) -> Option<crate::Blob> {
-        Some(self.blob()).filter(|own| self.tail.is_none() || own.version != self.base_version())
-    }
-}
-
-/// One key on its way between two sites.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
-pub struct StoredKey {
-    #[n(0)]
-    pub key: Key,
-    /// `None` if the key is absent.
-    #[cbor(n(1), decode_with = "format::strict")]
-    pub item: Option<Item>,
-    /// As in a [`MirrorChange`]. `None` if there was no room for it.
-    #[n(2)]
-    pub blob: Option<Value>,
-}
-
-impl StoredKey {
-    /// Room for the longest key and tail, and the most attributes. Decoding one takes many times its size.
-    const MAX_RECORD_BYTES: u32 = 64 << 10;
-
-    /// Its record's length in four big-endian bytes, that record, and the blob.
-    pub fn encode_onto(&self, body: &mut Vec<u8>) {
-        let record = format::encode(self);
-        body.extend((record.len() as u32).to_be_bytes());
-        body.extend_from_slice(&record);
-        self.blob.iter().for_each(|blob| body.extend_from_slice(blob.bytes()));
-    }
-
-    /// Takes one off the front. `None` if it is cut short or damaged.
-    pub fn take(body: &mut Bytes) -> Option<Self> {
-        let take = |body: &mut Bytes, bytes: u32| (bytes as usize <= body.len()).then(|| body.split_to(bytes as usize));
-        let record_bytes = body.try_get_u32().ok().filter(|&bytes| bytes <= Self::MAX_RECORD_BYTES)?;
-        let mut stored: Self = format::decode(&take(body, record_bytes)?).ok()?;
-        if let Some(blob) = &mut stored.blob {
-            *blob = Value::checked(take(body, blob.fingerprint().size_bytes)?, blob.fingerprint())?;
-        }
-        Some(stored)
     }
 }

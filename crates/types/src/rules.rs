@@ -414,16 +414,6 @@ impl PrefixRules {
         self
     }
 
-    /// For [portable](Self::portable) ones that replace `present`. An expiry that is here already keeps its serial.
-    pub fn in_place_of(mut self, present: &Self) -> Self {
-        if let Some((new, old)) = self.expire_mut().zip(present.rule.and_then(|rule| rule.expire))
-            && old.since_unix_ms == new.since_unix_ms
-        {
-            *new = Expire { after_s: new.after_s, ..old };
-        }
-        self
-    }
-
     /// For [portable](Self::portable) ones that a restore brings. No rule or value of their new cluster has had such a serial.
     pub fn restored_with(mut self, serial: Option<NonZeroU64>) -> Self {
         self.expire_mut().into_iter().for_each(|expire| expire.restored_serial = serial);

@@ -1,6 +1,6 @@
 //! The parts of one write, and how it can end.
 
-use crate::{Attributes, Condition, Format, Key, Misfit, Patch, Permit, ReceiptOptions, Value, Version};
+use crate::{Attributes, Condition, Key, Misfit, Patch, Permit, ReceiptOptions, Value, Version};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -124,15 +124,6 @@ impl Write {
     /// With no idempotency key.
     pub fn new(key: Key, change: Change, condition: Condition) -> Self {
         Self { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None, keep: None }
-    }
-
-    /// The oldest format that has all of it, of those that nodes run in.
-    pub fn format(&self) -> Format {
-        match self.change {
-            Change::Put { modified_unix_ms: Some(date), .. } if date.rule_since.is_some() => Format::SEVENTH,
-            Change::Stage(_) | Change::Patch(Patch { put: Some(_), .. }) => Format::SEVENTH,
-            _ => Format::SIXTH,
-        }
     }
 }
 

@@ -107,7 +107,6 @@ struct Job<'a> {
     client: &'a Client,
     chain: Chain,
     names: Names,
-    format: Format,
     /// The prefix that gets the keys. `None` if no rows can be staged there, and so only values are put.
     site: Option<Site<Http>>,
     probe: Probe,
@@ -185,7 +184,7 @@ impl Options {
         let names = Names::new(&self.prefix, self.into.as_deref(), chain.last().header.as_ref());
         let probe = Probe { site: site(cluster, names.prefixes().map_or("", |it| it.into), "the cluster")?, format };
         let (mut site, mut copy_of) = (None, None);
-        if let Some(into) = names.prefixes().map(|it| it.into).filter(|_| format >= Format::SEVENTH) {
+        if let Some(into) = names.prefixes().map(|it| it.into) {
             copy_of = status.copies.remove(into);
             let mut others = status.copies.keys().filter(|other| other.starts_with(into) || into.starts_with(*other));
             others.try_for_each(|other| {
@@ -214,13 +213,7 @@ impl Options {
         );
         let jobs = self.jobs.map_or((status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS), NonZeroUsize::get);
         let (omissions, meter) = Default::default();
-        let job =
-            Job { options: self, client, chain, names, format, site, probe, has_versions, jobs, omissions, meter };
-        // A node of release 0.6.0 would drop them, and say nothing.
-        ensure!(
-            format >= Format::SEVENTH || self.partial || !job.registries().is_some_and(settings::has_policies),
-            "its buckets' policies need a cluster that has run `finish-upgrade`; --partial leaves them out"
-        );
+        let job = Job { options: self, client, chain, names, site, probe, has_versions, jobs, omissions, meter };
         Ok((job, copy_of))
     }
 }
@@ -257,7 +250,6 @@ impl Job<'_> {
             if saved.attributes.remove(PIECES).is_some() {
                 warn(format_args!("Left out the attribute {PIECES:?} of {key:?}, which is now the store's own"));
             }
-            saved.lineage.rule_since_unix_ms.take_if(|_| self.format < Format::SEVENTH);
             each(Saved { key, ..saved }, value)
         };
         self.chain.each_value(place, rename).map(drop)

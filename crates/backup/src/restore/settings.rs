@@ -18,7 +18,7 @@ use oncekv_access::Credentials;
 use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries, copy::CopySettings};
 use oncekv_client::{Client, Entry, Error, Method};
 use oncekv_command::output::warn;
-use oncekv_types::{Format, PrefixRules, Rules};
+use oncekv_types::{PrefixRules, Rules};
 use std::{collections::BTreeSet, num::NonZeroU64};
 
 fn changed(table: &Table, change: fn(PrefixRules) -> PrefixRules) -> Table {
@@ -110,10 +110,6 @@ pub fn in_force(prefix: &str, settings: &CopySettings) -> Rules {
     table.into()
 }
 
-pub fn has_policies(saved: &Registries) -> bool {
-    saved.buckets.values().any(|bucket| bucket.get(POLICY).is_some())
-}
-
 /// Adds the access keys that the cluster lacks, and perhaps the rules and the buckets.
 pub fn add(job: &Job, with_rules: bool) -> Result<RegistriesRestored> {
     let (options, Some(saved)) = (job.options, job.registries()) else { return Ok(RegistriesRestored::default()) };
@@ -121,10 +117,6 @@ pub fn add(job: &Job, with_rules: bool) -> Result<RegistriesRestored> {
     let (mut registries, mut equal) = (Registries { access_keys, ..Registries::default() }, 0);
     if with_rules {
         (registries.buckets, (registries.rules, equal)) = (saved.buckets.clone(), missing_rules(job, saved)?);
-    }
-    if job.format < Format::SEVENTH {
-        let policies = registries.buckets.values_mut().filter_map(|bucket| bucket.as_object_mut()?.remove(POLICY));
-        job.omissions.add(Omission::Policies, policies.count() as u64);
     }
     let old_admin_key =
         options.old_admin_key.as_deref().map(Credentials::read).transpose()?.map(|key| key.expose_token());

@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Beyond, Carrier, Nodes, Outcome, Problem};
 use oncekv_service::{NodeStatus, Request, Response};
-use oncekv_types::{Format, Key, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
+use oncekv_types::{Key, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
 use serde::Serialize;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -50,7 +50,8 @@ struct Report {
 
 pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cluster: &Cluster) -> Result<()> {
     let key = prefix.as_deref().map(Key::user).transpose()?;
-    let status = cluster.status().await?;
+    // It refuses a cluster whose format is too old.
+    cluster.status().await?;
     let began = oncekv_runtime::Stopwatch::start();
     let bounds = Bounds { cluster, prefix: prefix.as_deref().unwrap_or_default(), can_move: !accept_bounds };
     let bar = progress("{spinner} {elapsed}: {msg}");
@@ -60,7 +61,6 @@ pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cl
         bounds,
         bar,
         accept_bounds,
-        has_moves: status.formats().active >= Format::SEVENTH,
         have_all_gone: false,
         bounds_left: Ok(BTreeSet::new()),
     };
@@ -188,7 +188,6 @@ struct OverHttp<'a> {
     bounds: Bounds<'a>,
     bar: ProgressBar,
     accept_bounds: bool,
-    has_moves: bool,
     /// Then any bound that is noted afterwards is new, or its lookup has failed just then.
     have_all_gone: bool,
     /// Noted before the nodes erase too, since one that merges meanwhile may stay in their files.
@@ -241,10 +240,6 @@ impl Carrier for OverHttp<'_> {
         }
         self.bounds_left = patiently(async || self.bounds.of_deleted_keys().await).await;
         collected
-    }
-
-    fn has_moves(&self) -> bool {
-        self.has_moves
     }
 
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {

@@ -2,7 +2,6 @@
 
 mod copies;
 mod extremes;
-mod mirrors;
 mod tokens;
 
 use crate::{
@@ -53,14 +52,13 @@ impl Guarded {
 /// As the manual has it.
 fn least_role(method: &str, path: &str) -> &'static str {
     match (method, path.trim_start_matches("/v1").split('/').nth(1).unwrap()) {
-        _ if ["/v1/mirror/read", "/v1/copy/read", "/v1/tokens"].contains(&path) => "read-only",
+        _ if ["/v1/copy/read", "/v1/tokens"].contains(&path) => "read-only",
         (
             "GET" | "HEAD",
-            "kv" | "scan" | "usage" | "routes" | "status" | "metrics" | "mirror" | "copy" | "registries"
-            | "last-restore",
+            "kv" | "scan" | "usage" | "routes" | "status" | "metrics" | "copy" | "registries" | "last-restore",
         ) => "read-only",
         (_, "kv" | "batch" | "delete" | "delete-prefix" | "registries" | "last-restore") => "read-write",
-        (_, "mirror" | "copy") => "owner",
+        (_, "copy") => "owner",
         _ => "admin",
     }
 }

@@ -74,8 +74,7 @@ impl Service for Door {
         mut request: Request,
     ) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         for value in request.new_values() {
-            let outlook = self.outlook.borrow().clone();
-            self.hasher.hash(value, &outlook);
+            self.hasher.give_hash(value);
         }
         let unanswered = request.if_unanswered();
         if let Some(inbox) = self.inbox.borrow().as_ref() {

@@ -135,7 +135,7 @@ mod tests {
             boot: BootId(1),
             known: Vec::new(),
             genesis: Some(Genesis { founders: vec![(info.clone(), BootId(1))] }),
-            formats: Formats::at(Format::SIXTH),
+            formats: Formats::at(Format::SEVENTH),
         };
         let node = Node::open(Settings::new(info, 512 << 20), disk.clone(), start, began.now()).unwrap();
         let (outbox, mut effects) = tokio::sync::mpsc::unbounded_channel();
@@ -144,8 +144,8 @@ mod tests {
         let running = std::thread::spawn(move || turns.run(&Default::default(), &Default::default(), &outlook));
 
         // A tick has just passed, so the next can't bring the news in time.
-        front_end.wait_for(|it| it.format == Format::SIXTH).await.unwrap();
-        inbox.post(Event::FormatsStored(Formats::at(Format::SEVENTH)));
+        front_end.wait_for(|it| it.format == Format::SEVENTH).await.unwrap();
+        inbox.post(Event::FormatsStored(Formats::at(Format::EIGHTH)));
         inbox.call(Arrival::default(), Request::Metrics);
         let report = |effect| match effect {
             Effect::Reply { answer: Ok(Response::Metrics(metrics)), .. } => Some(metrics.formats.active),
@@ -156,7 +156,7 @@ mod tests {
                 break format;
             }
         };
-        assert_eq!([reported, front_end.borrow().format], [Format::SEVENTH; 2]);
+        assert_eq!([reported, front_end.borrow().format], [Format::EIGHTH; 2]);
 
         inbox.close();
         running.join().unwrap().unwrap();

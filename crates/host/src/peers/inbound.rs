@@ -11,7 +11,7 @@ use super::{
 use crate::inbox::Inbox;
 use anyhow::{Context, Result};
 use oncekv_node::Event;
-use oncekv_types::{Format, NodeId, NodeInfo};
+use oncekv_types::{NodeId, NodeInfo};
 use oncekv_wire::Lane;
 use std::{convert::Infallible, future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
 use tokio::{
@@ -96,8 +96,7 @@ impl Peers {
 
         let Ok(Some((lane, session, inbox))) = verdict else { return Ok(()) };
         let (peer, arriving) = (hello.from.info, &self.arriving[lane as usize]);
-        let reports_early = hello.from.release.newest_format >= Format::SEVENTH;
-        let receiver = Receiver { from: peer.id(), lane, inbox: &inbox, arriving, reports_early, relief: &self.relief };
+        let receiver = Receiver { from: peer.id(), lane, inbox: &inbox, arriving, relief: &self.relief };
         let received = receiver.run(stream);
         let Some(Err(error)) = session.run_until_cancelled(received).await else {
             return Ok(());
@@ -145,13 +144,12 @@ pub struct Receiver<'a> {
     /// Room for large messages.
     pub arriving: &'a Semaphore,
     /// The sender lends its pages, and knows an early report from a regular one.
-    pub reports_early: bool,
     pub relief: &'a Relief,
 }
 
 impl Receiver<'_> {
     pub async fn run(&self, stream: impl AsyncRead + AsyncWrite) -> Result<Infallible> {
-        let ((lane, reports), tally) = (tokio::io::split(stream), Tally::new(self.reports_early));
+        let ((lane, reports), tally) = (tokio::io::split(stream), Tally::default());
         let lane = InspectReader::new(lane, |bytes| tally.note_bytes(bytes.len()));
         let buffer_bytes = if self.lane == Lane::Log { LOG_BUFFER_BYTES } else { READ_BUFFER_BYTES };
         let mut receive = pin!(self.receive(Reader::new(lane, buffer_bytes), &tally));

@@ -56,18 +56,13 @@ pub struct Tally {
     next: Mutex<(Report, bool)>,
     changed: Notify,
     is_awaited: Notify,
-    reports_early: bool,
     has_read_much: Notify,
 }
 
 impl Tally {
-    pub fn new(reports_early: bool) -> Self {
-        Self { reports_early, ..Self::default() }
-    }
-
     pub fn note_bytes(&self, bytes: usize) {
         let read_bytes = &mut self.next.lock().0.read_bytes;
-        if self.reports_early && *read_bytes % EARLY_REPORT_BYTES + bytes as u64 >= EARLY_REPORT_BYTES {
+        if *read_bytes % EARLY_REPORT_BYTES + bytes as u64 >= EARLY_REPORT_BYTES {
             self.has_read_much.notify_one();
         }
         *read_bytes += bytes as u64;

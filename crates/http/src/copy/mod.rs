@@ -1,13 +1,11 @@
 //! What mirrors and restores ask of a copy and its source.
 
+mod earlier;
 mod notes;
 mod read;
 mod settings;
 mod turns;
 mod write;
-
-pub(crate) use notes::WhilePlanned;
-pub(crate) use write::fence;
 
 use crate::{
     body::{self, Reply},

@@ -1,12 +1,11 @@
 //! Keeps a copy's [notes](oncekv_api::copy::Note), under keys that no client can name.
 
-use super::{RECORDS, records};
+use super::{RECORDS, earlier, records};
 use crate::{
     Api, Call,
     body::{self, Reply},
     conditions,
     failure::Failure,
-    mirror::MIRRORS_WITHIN,
     note_names,
 };
 use futures_util::future::{BoxFuture, join_all};
@@ -16,9 +15,11 @@ use oncekv_service::{Answer, Request, Response, Service};
 use oncekv_types::{
     Change, Condition, Error, GivenDate, Key, Limit, Outcome, Scan, ScanEntry, Space, Span, Value, Version, Write,
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
+/// An outage of the notes must not hold up the figures that tell of it.
+const PROGRESS_WITHIN: Duration = Duration::from_secs(2);
 /// Those of as many parts as a mirror makes. A prefix that has more gets no listing.
 const MAX_NOTES_BYTES: usize = 24 << 20;
 /// What a note takes in memory, beside its bytes.
@@ -29,14 +30,14 @@ fn note_key(prefix: &str, name: &str) -> Key {
 }
 
 /// The store, for a change of a table. It checks the plan between the table's read and its conditional write.
-pub(crate) struct WhilePlanned {
-    pub service: Arc<dyn Service>,
-    pub plan: Key,
-    pub version: String,
+struct WhilePlanned {
+    service: Arc<dyn Service>,
+    plan: Key,
+    version: String,
 }
 
 impl WhilePlanned {
-    pub async fn holds(service: &dyn Service, plan: Key, version: &str) -> Result<bool, Error> {
+    async fn holds(service: &dyn Service, plan: Key, version: &str) -> Result<bool, Error> {
         let found = service.call(Request::Get { key: plan, value: false }).await?;
         Ok(matches!(found, Response::Found { item, .. } if item.version.to_string() == version))
     }
@@ -92,7 +93,7 @@ impl Api {
     /// Of each copy that a mirror keeps here, and that the caller may read. One whose notes can't be read in time is infinitely far behind.
     pub(crate) async fn mirrored_copies(&self, call: &Call) -> Vec<(String, Progress)> {
         let progress = async |prefix: String| {
-            let stored = timeout(MIRRORS_WITHIN, self.copy_notes(call, &prefix)).await.ok().and_then(Result::ok);
+            let stored = timeout(PROGRESS_WITHIN, self.copy_notes(call, &prefix)).await.ok().and_then(Result::ok);
             let progress = match stored.and_then(|stored| Notes::decode(stored).ok()) {
                 Some(notes) => notes.progress().filter(|_| notes.plan().is_some_and(|plan| !plan.state.has_ended()))?,
                 None => Progress::UNKNOWN,
@@ -122,7 +123,7 @@ impl Api {
         }
         let Rest::Point(point) = pages.rest().await? else { panic!("a scan of changes ended without a point") };
         let origin = |id: u128| Origin::Cluster(id.to_be_bytes());
-        let earlier_source = if has_plan { None } else { self.earlier_source(call, prefix).await?.map(origin) };
+        let earlier_source = if has_plan { None } else { earlier::source(call, prefix).await?.map(origin) };
         let cluster = origin(self.service.cluster_id().unwrap_or_default());
         let overlaps = |other: &String| other != prefix && (other.starts_with(prefix) || prefix.starts_with(other));
         let overlaps_copy = self.access.known_copies().keys().any(overlaps);
@@ -136,7 +137,7 @@ impl Api {
         let replaces = call.query.parsed::<Version>("replaces", "a version")?;
         let prefix = call.only_prefix()?;
         if name == PLAN && replaces.is_none() {
-            self.end_earlier_mirror(&call, &prefix).await?;
+            earlier::end(&call, &prefix).await?;
         }
         let key = note_key(&prefix, &name);
         let (bytes, _reservation) = self.receive(&call, upload).await?;

@@ -11,7 +11,6 @@ use oncekv_access::CopiedRules;
 use oncekv_api::copy::{CopySettings, Lock};
 use oncekv_gate::Upload;
 use oncekv_service::Service;
-use oncekv_types::Format;
 use serde_json::value::RawValue;
 use std::sync::Arc;
 
@@ -82,7 +81,6 @@ impl Api {
 
     /// Gives the prefix, and the store for as long as its plan is the one that the request names.
     async fn admit_to_copy(&self, call: &mut Call) -> Result<(String, Arc<dyn Service>), Failure> {
-        self.needs_format(Format::SEVENTH, "a copy")?;
         let plan = call.query.text("plan");
         let prefix = call.only_prefix()?;
         let through = match plan {

@@ -5,7 +5,7 @@ use crate::{Api, Call, failure::Failure};
 use oncekv_access::{Role, copies};
 use oncekv_api::copy::TurnStep;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Change, Condition, Error, Format, Key, Outcome, Space, Span, Value, Write};
+use oncekv_types::{Change, Condition, Error, Key, Outcome, Space, Span, Value, Write};
 
 /// A restore that is killed leaves its turn. Beyond this many, the oldest ends.
 const MAX_TURNS: usize = 256;
@@ -54,7 +54,6 @@ impl Api {
         id: u64,
         step: TurnStep,
     ) -> Result<bool, Failure> {
-        self.needs_format(Format::SEVENTH, "a turn")?;
         let (start, own) = (Key::new(Space::User, &prefix), (prefix, id));
         if !start.could_be_stored() {
             return Err(bad_body("no key has this prefix"));

@@ -64,7 +64,7 @@ async fn install(call: &Call, mut install: Install) -> Result<Installed, Failure
 }
 
 /// Gives the key at which to go on.
-pub(crate) async fn fence(call: &Call, span: Span) -> Result<Key, Failure> {
+async fn fence(call: &Call, span: Span) -> Result<Key, Failure> {
     pass_ranges(call, span, Request::FenceMirrors).await
 }
 

@@ -23,7 +23,7 @@ impl Exported for NoBuckets {
     }
 
     fn import<'a>(&'a self, _: Arc<dyn Service>, _: &'a RawValue) -> BoxFuture<'a, Result<(), AccessError>> {
-        unreachable!("no test here restores")
+        Box::pin(async { Ok(()) })
     }
 
     fn release(&self, _: Arc<dyn Service>) -> BoxFuture<'_, Result<(), AccessError>> {
@@ -46,17 +46,6 @@ impl Exported for NoBuckets {
         _: &'a str,
     ) -> BoxFuture<'a, Result<Box<RawValue>, AccessError>> {
         self.export()
-    }
-
-    fn swap<'a>(
-        &'a self,
-        _: &'a oncekv_access::Grant,
-        _: Arc<dyn Service>,
-        _: &'a str,
-        _: Option<serde_json::Value>,
-        _: Option<serde_json::Value>,
-    ) -> BoxFuture<'a, Result<bool, AccessError>> {
-        unreachable!("no test here mirrors")
     }
 }
 

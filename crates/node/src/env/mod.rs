@@ -357,6 +357,11 @@ impl Env {
         self.roll.give_up(&mut self.store.0, lost);
     }
 
+    /// Only in the simulator, whose stories so get dates that lie ahead and moves with no record, as release 0.6.0 left them.
+    pub fn makes_data_of_format_6(&self) -> bool {
+        self.formats.active() < oncekv_types::Format::OLDEST
+    }
+
     pub fn learn_formats(&mut self, formats: Formats) {
         self.unstored_formats = self.formats.learn(formats).or(self.unstored_formats);
     }

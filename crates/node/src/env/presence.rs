@@ -1,4 +1,4 @@
-//! What it takes to tell that a witness is old, from format 7 on.
+//! What it takes to tell that a witness is old.
 //!
 //! A disk that moves to another machine leaves its witness behind, and a copy from the time of the move still fits that.
 //! The voters fence such a copy, but for one that an operator has excused. So:
@@ -14,7 +14,7 @@ use super::{Env, Peers};
 use crate::records::{self, Machine};
 use oncekv_placement::rescue::WAIT;
 use oncekv_storage::{Result, Store};
-use oncekv_types::{Format, NodeId, PresenceId};
+use oncekv_types::{NodeId, PresenceId};
 use std::collections::BTreeMap;
 
 pub struct Presence {
@@ -85,7 +85,7 @@ impl Presence {
 impl Env {
     /// What this node says of itself, and keeps in its witness.
     pub fn own_presence(&self) -> Option<PresenceId> {
-        self.presence.own.filter(|_| self.formats.active() >= Format::SEVENTH)
+        self.presence.own
     }
 
     /// Call once after a start, when it is known how long the node was away.
@@ -108,7 +108,7 @@ impl Env {
 
     fn begin_presence(&mut self, has_witness: bool) {
         self.presence.own = Some(self.new_presence());
-        self.presence.may_have_successor |= has_witness && self.formats.active() >= Format::SEVENTH;
+        self.presence.may_have_successor |= has_witness;
     }
 
     /// Call each tick at which no replica is silent.

@@ -13,7 +13,7 @@ use crate::{
     upkeep::moves,
 };
 use bytes::Bytes;
-use oncekv_types::{Format, Key, Move, MoveName, NodeId, Span};
+use oncekv_types::{Key, Move, MoveName, NodeId, Span};
 use oncekv_wire::{Op, RangeState, Reply, RowKind};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -98,9 +98,9 @@ impl Departures {
 }
 
 /// The moves into a lost range that any of these nodes has a record of.
-pub(super) async fn gather(cx: &Cx, repair: &ValueRepair, lost: &Span, nodes: Vec<NodeId>) -> Served<Vec<Move>> {
+pub(super) async fn gather(repair: &ValueRepair, lost: &Span, nodes: Vec<NodeId>) -> Served<Vec<Move>> {
     let mut found = BTreeMap::new();
-    for node in nodes.into_iter().filter(|_| cx.env(|env| env.formats.active() >= Format::SEVENTH)) {
+    for node in nodes {
         let mut first = MoveName::default();
         while first.from < Key::END {
             let op = Op::MovesInto { span: lost.clone(), first };

@@ -17,9 +17,7 @@ use crate::{
 use oncekv_replication::Surroundings;
 use oncekv_service::Response;
 use oncekv_storage::{DrivePolicy, Duty, Located, Result, Room, Store};
-use oncekv_types::{
-    Error, Format, Generation, Key, Limit, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version,
-};
+use oncekv_types::{Error, Generation, Key, Limit, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use rand::RngExt;
 use std::{
@@ -89,10 +87,9 @@ impl ValueRepair {
                 || env.store.unreachable_bytes() > env.store.away_bytes();
         env.peers.set_behind(is_behind);
         env.peers.set_lacks_drive(env.store.lacks_drive());
-        let is_allowed = env.formats.active() >= Format::SEVENTH;
         let has_peers = replicas.iter().all(|it| it.range().voters().any(|node| node != env.id));
         let lost_after = (!is_paused).then_some(env.settings.repair_after);
-        env.store.set_drive_policy(DrivePolicy { is_allowed, has_peers, lost_after });
+        env.store.set_drive_policy(DrivePolicy { is_allowed: true, has_peers, lost_after });
         env.store.set_duty(Duty { leads, is_behind, is_repairing, hurry });
     }
 

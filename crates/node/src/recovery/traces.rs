@@ -39,7 +39,7 @@ pub(super) async fn gather(
             None => note_unlisted(repair, node, span, remains).await?,
         }
     }
-    remains.moves = super::moved_away::gather(cx, repair, span, [others, &[own_id]].concat()).await?;
+    remains.moves = super::moved_away::gather(repair, span, [others, &[own_id]].concat()).await?;
     if complete_up_to.is_none() {
         note_unlisted(repair, own_id, span, remains).await?;
     }

@@ -3,7 +3,7 @@
 use super::{Replica, table::Replicas};
 use crate::env::Env;
 use oncekv_replication::Command;
-use oncekv_types::{BlindSpan, BlindSpans, ClusterTime, Format, Item, RangeId, Stamp, era};
+use oncekv_types::{BlindSpan, BlindSpans, ClusterTime, Item, RangeId, Stamp, era};
 
 /// A client may still read a value at the old source, which has yet to fail or be locked.
 const PROMOTION_MS: u64 = 15_000;
@@ -40,7 +40,7 @@ pub(super) fn end_last_write(replicas: &mut Replicas, env: &mut Env, range: Rang
     let Some(Replica { group, stamps, .. }) = replicas.get(range).filter(|own| own.standing().serves()) else { return };
     let is_wanted = match &stamps.blind {
         Some(blind) => blind.wants_entry_at(env.today_unix_ms()),
-        None => stamps.have_begun() && env.formats.active() >= Format::SEVENTH,
+        None => stamps.have_begun(),
     };
     if is_wanted && range != RangeId::SYSTEM && group.applied() == group.last() && group.has_working_quorum(&env.peers)
     {

@@ -3,12 +3,12 @@
 //! Invariant: whichever replica leads, it has a bound on each commit. Nobody applies an entry before it has committed, so
 //! each replica notes how late it applied, and they need not agree.
 //!
-//! In format 6 only the leader does, in a later entry, which a change of leader can lose.
+//! A log from format 6 may also have entries in which its leader has noted them.
 
 use super::{Replica, write::Applying};
 use crate::env::Env;
-use oncekv_replication::{Command, Proposal};
-use oncekv_types::{CommitDelays, Format};
+use oncekv_replication::Proposal;
+use oncekv_types::CommitDelays;
 
 /// Expiry waits this long anyway, as a put may be dated to the second.
 const HARMLESS_MS: u64 = 1000;
@@ -21,19 +21,13 @@ impl Applying<'_> {
     pub fn note_if_late(&mut self, unix_ms: u64) {
         let (replica, now_unix_ms) = (self.replicas.at(self.range), self.env.late_unix_ms());
         let is_late = |noted: &CommitDelays| now_unix_ms > noted.commit_unix_ms(unix_ms) + HARMLESS_MS;
-        let delay = || CommitDelays::of(unix_ms..=unix_ms + NOTE_COVERS_MS, now_unix_ms - unix_ms);
-        if self.env.formats.active() >= Format::SEVENTH {
-            let own = &mut replica.stamps.own_delays;
-            // The clock of a node that has just started may be slow, and no peer has shown that yet.
-            if self.env.calendar.latest_unix_ms(self.env.now.moment).is_none() {
-                own.get_or_insert_default().add_unmeasured(unix_ms..=unix_ms + NOTE_COVERS_MS);
-            } else if is_late(own.as_ref().unwrap_or(&CommitDelays::default())) {
-                own.get_or_insert_default().add(&delay());
-            }
-        } else if replica.group.is_leader() && is_late(&replica.seen_delays) {
-            replica.seen_delays.add(&delay());
-            let note = Command::NoteDelays(replica.seen_delays.clone());
-            self.replicas.propose(self.env, self.range, note);
+        let own = &mut replica.stamps.own_delays;
+        // The clock of a node that has just started may be slow, and no peer has shown that yet.
+        if self.env.calendar.latest_unix_ms(self.env.now.moment).is_none() {
+            own.get_or_insert_default().add_unmeasured(unix_ms..=unix_ms + NOTE_COVERS_MS);
+        } else if is_late(own.as_ref().unwrap_or(&CommitDelays::default())) {
+            own.get_or_insert_default()
+                .add(&CommitDelays::of(unix_ms..=unix_ms + NOTE_COVERS_MS, now_unix_ms - unix_ms));
         }
     }
 }
@@ -47,16 +41,10 @@ impl Replica {
         }
     }
 
-    /// The entry of format 6 that is missing, if the first was lost to a change of leader, a split or a freeze.
-    pub fn unnoted_delays(&self) -> Option<Command> {
-        let is_noted = self.stamps.delays.clone().unwrap_or_default().covers(&self.seen_delays);
-        (!is_noted).then(|| Command::NoteDelays(self.seen_delays.clone()))
-    }
-
     /// Those of all the writes that it has applied.
     pub fn delays(&self) -> CommitDelays {
         let mut delays = self.stamps.own_delays.clone().unwrap_or_default();
-        self.stamps.delays.iter().chain([&self.seen_delays]).for_each(|noted| delays.add(noted));
+        self.stamps.delays.iter().for_each(|noted| delays.add(noted));
         let coming = self.group.unapplied(self.group.last().index).filter_map(|entry| Proposal::noted_delays(entry));
         coming.for_each(|noted| delays.add(&noted));
         delays

@@ -17,9 +17,9 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_service::Setback;
 use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
-    AsOf, Attributes, BatchOutcome, BlindSpan, BlindSpans, Blob, Descriptor, Error, Format, Generation, Item, Key,
-    LogIndex, Member, Outcome, Past, Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space, Span, Stamp,
-    Stamps, Term, Value, recovered_rules_key, unconfirmed_access_key, unconfirmed_rules_key,
+    AsOf, Attributes, BatchOutcome, BlindSpan, BlindSpans, Blob, Descriptor, Error, Generation, Item, Key, LogIndex,
+    Member, Outcome, Past, Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space, Span, Stamp, Stamps, Term,
+    Value, recovered_rules_key, unconfirmed_access_key, unconfirmed_rules_key,
 };
 use oncekv_wire::{Merge, RangeState, RowKind};
 use rand::RngExt;
@@ -116,12 +116,10 @@ pub fn refound(
     let mut stamps = stamps_after_loss(env, &lost.span, Stamps { intents, ..remains.stamps.clone() })?;
     let unmarked_unix_ms =
         remains.mark_shared_dates(env.store.writable(replicas.custody), &lost.span, known_unix_ms.is_none())?;
-    if env.formats.active() >= Format::SEVENTH {
-        let now_unix_ms = env.today_unix_ms();
-        let from_unix_ms = known_unix_ms.into_iter().chain(unmarked_unix_ms).fold(now_unix_ms, u64::min);
-        let blind = stamps.blind.get_or_insert_with(|| BlindSpans::beginning_at(now_unix_ms));
-        blind.add(BlindSpan::new(from_unix_ms, now_unix_ms, stamps.last));
-    }
+    let now_unix_ms = env.today_unix_ms();
+    let from_unix_ms = known_unix_ms.into_iter().chain(unmarked_unix_ms).fold(now_unix_ms, u64::min);
+    let blind = stamps.blind.get_or_insert_with(|| BlindSpans::beginning_at(now_unix_ms));
+    blind.add(BlindSpan::new(from_unix_ms, now_unix_ms, stamps.last));
     env.forget_saved_rules();
     let recovered_at = Some(stamps.last);
     let state = RangeState {
@@ -190,15 +188,13 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         has_had_tombstones: true,
         has_had_expiries: true,
         has_kept,
-        row_horizons: (known.tracks_histories() || env.formats.active() >= oncekv_types::Format::SEVENTH).then_some(
-            oncekv_types::RowHorizons {
-                history: last,
-                staged: last,
-                has_staged,
-                has_moves: true,
-                last_unrecorded_move: last,
-            },
-        ),
+        row_horizons: Some(oncekv_types::RowHorizons {
+            history: last,
+            staged: last,
+            has_staged,
+            has_moves: true,
+            last_unrecorded_move: last,
+        }),
         greatest_order: greatest_order.filter(|order| *order >= last),
         // With any serial, a leader reads the rules before it takes a write.
         rules: match crate::env::revived_rules::must_stay_noted(known.rules, env) {

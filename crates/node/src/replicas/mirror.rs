@@ -1,4 +1,6 @@
 //! Judges a mirror's change by its [`Ticket`]. The verdict depends only on the log before it.
+//!
+//! No leader proposes one any more, but the log of an earlier release may have them.
 
 use super::tombstones;
 use oncekv_replication::MirrorCommand;

@@ -8,7 +8,7 @@ use crate::env::Env;
 use bytes::Bytes;
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::Command;
-use oncekv_types::{Format, Moment, NodeId, Position, RangeId, Span, Version};
+use oncekv_types::{Moment, NodeId, Position, RangeId, Span, Version};
 use rustc_hash::FxHashMap;
 use std::{collections::VecDeque, time::Duration};
 
@@ -51,7 +51,7 @@ impl Outrun {
 pub(super) fn note(replicas: &mut Replicas, env: &Env, range: RangeId) {
     let replica = replicas.at(range);
     // Placement reads the system range from its leader's disk. On a saturated disk, an early answer only brings the next write.
-    let may = range != RangeId::SYSTEM && !env.peers.own().backlogged && env.formats.active() >= Format::SEVENTH;
+    let may = range != RangeId::SYSTEM && !env.peers.own().backlogged;
     match may && replica.group.could_commit_unsynced() {
         true if replica.outrun_since.is_none() => {
             replica.outrun_since = Some(env.now.moment);

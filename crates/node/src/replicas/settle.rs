@@ -18,7 +18,7 @@ use futures_channel::oneshot::Sender;
 use oncekv_replication::{Action, Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Record, Result, log::NewEntry};
 use oncekv_types::{
-    EntryTime, Error, FirstWritten, Form, Format, GivenDate, LogIndex, Position, RangeId, Space, Span, Value, Version,
+    EntryTime, Error, FirstWritten, Form, GivenDate, LogIndex, Position, RangeId, Space, Span, Value, Version,
     fix_expiry, unfixed_expiry_seconds,
 };
 use oncekv_wire::Message;
@@ -50,8 +50,8 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> EntryTime {
         resumed,
         run: resumed.map(|_| env.uptime.run().id),
         rules: None,
-        tracks_histories: env.formats.active() >= Format::SEVENTH && !replica.stamps.tracks_histories(),
-        notes_blind_spans: env.formats.active() >= Format::SEVENTH && replica.stamps.blind.is_none(),
+        tracks_histories: !env.makes_data_of_format_6() && !replica.stamps.tracks_histories(),
+        notes_blind_spans: replica.stamps.blind.is_none(),
     }
 }
 
@@ -89,7 +89,7 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         rules = rules.max(inherits.then_some(std::num::NonZeroU64::MIN));
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
         command.put_mut().into_iter().for_each(|put| fix_expiry(&mut put.attributes, env.late_unix_ms()));
-        if env.formats.active() >= Format::SEVENTH {
+        if !env.makes_data_of_format_6() {
             fix_date(env, &mut command, first, time.unix_ms)?;
         }
         let time = Some(EntryTime { rules, ..time });

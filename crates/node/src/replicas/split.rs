@@ -94,7 +94,7 @@ pub(super) fn split(
         (parent.meter.split(&right.span.start), parent.group.is_leader(), parent.group.replica());
     let (is_confirmed, aged_at) = (parent.title() == Title::Confirmed, parent.aged_at());
     let stamps = Stamps { intents: upper_intents, ..parent.stamps.clone() };
-    let (missed, seen_delays) = (parent.missed.split(), parent.seen_delays.clone());
+    let missed = parent.missed.split();
     env.learn(&parent.group.route());
     env.learn(&Route { range: right.clone(), term: Term(0), leader: None });
     match replicas.get(id) {
@@ -117,7 +117,7 @@ pub(super) fn split(
     if !is_confirmed {
         child.set_title(Title::Unconfirmed);
     }
-    (child.meter, child.stamps, child.missed, child.seen_delays) = (meter, stamps, missed, seen_delays);
+    (child.meter, child.stamps, child.missed) = (meter, stamps, missed);
     child.note_aged(aged_at);
     child.changes.note_origin(range, position);
     if led && child.standing().takes_entries() {

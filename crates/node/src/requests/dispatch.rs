@@ -16,8 +16,8 @@ use futures_util::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, ready},
 };
-use oncekv_service::{KnownCopies, Request, Response};
-use oncekv_types::{BatchOutcome, CutRequest, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{BatchOutcome, CutRequest, Error, Formats, Key, NameHash, NodeId, Outcome, Span};
 use oncekv_wire::{Op, Refusal};
 use std::time::Duration;
 
@@ -126,20 +126,10 @@ impl Services {
         let (cx, is_from_client) = (&self.cx, sender.is_none());
         let (hop, caller) =
             (Hop { services: self, request, is_from_client }, sender.unwrap_or_else(|| cx.env(|env| env.id)));
-        let is_too_early = || is_from_client && cx.env(|env| env.formats.active() < Format::SEVENTH);
         let (placement, now) = (|| leader_of(&Key::default()), |answer: Served<Response>| ready(answer).boxed());
         match request {
             Request::Write(_) | Request::Batch(_) | Request::DeleteSpan(_) => now(Err(cx.elsewhere(&Key::END))),
             Request::Flush(_) | Request::AwaitChange { .. } if !is_from_client => now(Err(cx.elsewhere(&Key::END))),
-            Request::Install(_)
-            | Request::NoteBlind { .. }
-            | Request::ListMoves { .. }
-            | Request::EraseMoves(_)
-            | Request::Cut(_)
-                if is_too_early() =>
-            {
-                now(Err(Error::Unavailable.into()))
-            }
             Request::Flush(key) => self.forwarder.flush(key.clone()).boxed(),
 
             // Reads.
@@ -197,17 +187,12 @@ impl Services {
                     self.parts.read_rows(caller, *snapshot, values.clone(), *room_bytes).await.map(Response::Page)
                 })
             }
-            Request::GetStored { key, room_bytes, has_base } => {
-                hop.at(reader_of(key), mirror::get_stored(self.sources(), caller, key.clone(), *room_bytes, *has_base))
-            }
+            Request::GetStored { .. } => now(Err(Error::Unavailable.into())),
             Request::Install(install) => hop.at(leader_of(&install.from), async move {
                 self.leader.installs.step(cx, (**install).clone()).await.map(Response::Installed)
             }),
             Request::FenceMirrors(span) => {
                 hop.at(leader_of(&span.start), mirror::fence(cx, span.clone()).map_ok(Response::Step))
-            }
-            Request::Copies(span) if is_too_early() => {
-                now(Ok(Response::Copies(KnownCopies { next: span.end.clone(), ..KnownCopies::default() })))
             }
             Request::Copies(span) => {
                 hop.at(leader_of(&span.start), crate::writes::copies::known(cx, span.clone()).map_ok(Response::Copies))

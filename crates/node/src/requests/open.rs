@@ -61,7 +61,7 @@ impl Requests {
         let open = Open { deadline: cx.now() + ANSWER_WITHIN, late, caller: caller.clone() };
         self.state.with(|state| state.open.insert(id, open));
         let reads_rows = matches!(request, Request::Cut(oncekv_types::CutRequest::Read { .. }));
-        let gets = matches!(request, Request::Get { .. } | Request::GetWithin { .. } | Request::GetStored { .. });
+        let gets = matches!(request, Request::Get { .. } | Request::GetWithin { .. });
         let gives_way = is_bulk && (gets || reads_rows);
         let delay = if gives_way { cx.env(|env| env.store.bulk_read_delay(env.now.moment)) } else { Duration::ZERO };
         let this = self.clone();

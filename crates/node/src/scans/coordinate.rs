@@ -168,7 +168,6 @@ impl Scans {
         let scan = Scan::of(span.clone());
         let ((cut, mut ranges), later) = self.cut_for_point(&scan, None).await?;
         for range in &mut ranges {
-            // A node that has yet to hear of format 7 doesn't say.
             range.horizon = range.horizon.map(|of_keys| of_keys.max(range.history_horizon.unwrap_or(range.last)));
         }
         self.view_cut(self.keep_open(scan, Points { ranges, later, ..Points::default() }, cut), &span)

@@ -13,7 +13,7 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_placement::rescue::era;
 use oncekv_replication::Command;
-use oncekv_types::{ClusterTime, Format, Moment, Point, RangeStamps, Skips, Span, Stamp, timeouts::LONGEST_PAUSE};
+use oncekv_types::{ClusterTime, Moment, Point, RangeStamps, Skips, Span, Stamp, timeouts::LONGEST_PAUSE};
 use oncekv_wire::Op;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -72,8 +72,8 @@ fn stamps_of(replica: &Replica, env: &Env, span: &Span) -> RangeStamps {
         has_kept,
         hidden_skip_end,
         skips,
-        history_horizon: (env.formats.active() >= Format::SEVENTH).then(|| stamps.history_horizon()),
-        fence: (env.formats.active() >= Format::SEVENTH).then_some(stamps.mirror_fence),
+        history_horizon: Some(stamps.history_horizon()),
+        fence: Some(stamps.mirror_fence),
     }
 }
 

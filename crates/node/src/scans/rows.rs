@@ -127,7 +127,7 @@ fn list(view: &View, decided: &Decided, selections: &[Selection]) -> Result<(Vec
     Ok((entries, None))
 }
 
-pub fn without_earlier_text(mut item: Item) -> Item {
+fn without_earlier_text(mut item: Item) -> Item {
     item.tail = None;
     if let Form::Delta { base, .. } = &mut item.form {
         base.blob.fingerprint.checksum = 0;
@@ -136,7 +136,7 @@ pub fn without_earlier_text(mut item: Item) -> Item {
 }
 
 /// Whether its own blob is what a copy gets.
-pub fn goes_as_it_is(item: &Item, has_base: bool) -> bool {
+fn goes_as_it_is(item: &Item, has_base: bool) -> bool {
     item.tail.is_none()
         && (item.form.is_plain() || !item.attributes.contains_key(PIECES))
         && (has_base || !item.keeps_earlier())
@@ -157,7 +157,7 @@ fn stored_form(item: Item, mut blobs: Vec<Value>, has_base: bool) -> Option<(Ite
 }
 
 /// The item with no tail, and its blob. That is a delta only if it is given its base.
-pub fn encode_again(item: Item, value: &Value, base: Option<ExpandedBase>, name: Unique) -> (Item, Value) {
+fn encode_again(item: Item, value: &Value, base: Option<ExpandedBase>, name: Unique) -> (Item, Value) {
     let delta = base.and_then(|base| oncekv_codec::fresh_delta(value, &base));
     let Encoded { blob, form } = delta.unwrap_or_else(|| oncekv_codec::compress(value));
     let form = match form {

@@ -16,7 +16,7 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use oncekv_storage::Room;
-use oncekv_types::{ClusterTime, Format, Moment, RangeId, Value, Version};
+use oncekv_types::{ClusterTime, Moment, RangeId, Value, Version};
 use oncekv_wire::Op;
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
@@ -62,7 +62,7 @@ impl Bursts {
             cx.sleep_exactly(wait).await;
         }
         let (voters, began, sent) = cx.with(|replicas, env| {
-            let pays = env.formats.active() >= Format::SEVENTH && env.store.is_worth_pieces(blob.size_bytes());
+            let pays = env.store.is_worth_pieces(blob.size_bytes());
             (Vec::from_iter(awaited(replicas, env, range).filter(|_| pays)), env.now.moment, env.clock.time())
         });
         let ask = |&node| {

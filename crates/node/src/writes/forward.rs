@@ -51,10 +51,6 @@ impl Forwarder {
 
     pub async fn write_taken(self: &Arc<Self>, write: Write, taken: Taken, caller: Caller) -> Served<Outcome> {
         let (own_id, began) = self.cx.env(|env| (env.id, env.now.moment));
-        // A front end may hear of a new format from a leader before its own node does.
-        if write.format() > self.cx.env(|env| env.formats.active()) {
-            return Err(Error::Unavailable.into());
-        }
         let waiter = Waiter { caller, tenant: Tenant::of(write.permit, &write.key), since: began };
         let mut find_by = began + FIND_WITHIN;
         let (mut refused_by, mut may_encode) = (None, true);

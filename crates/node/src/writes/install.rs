@@ -8,7 +8,7 @@ use crate::{
 };
 use oncekv_replication::{Command, InstallCommand};
 use oncekv_storage::{Result, Room, Settings, View};
-use oncekv_types::{Error, Format, Install, Installed, Installing, Key, Limit, RangeId, Span, Stamp, Unique};
+use oncekv_types::{Error, Install, Installed, Installing, Key, Limit, RangeId, Span, Stamp, Unique};
 use std::{collections::BTreeMap, time::Duration};
 
 /// For the rows that one step writes, as they are in memory. A single key may take more.
@@ -60,9 +60,6 @@ struct Found {
 impl Installs {
     /// Takes one step within a range that is led here.
     pub async fn step(&self, cx: &Cx, install: Install) -> Served<Installed> {
-        if cx.env(|env| env.formats.active()) < Format::SEVENTH {
-            return Err(Error::Unavailable.into());
-        }
         let Install { span, from, ticket, installing } = &install;
         let (part, span) = (reads::confirm(cx, &install.rest()).await?, span.clone());
         if cx.with(|replicas, _| replicas.serving(from).is_some_and(|own| installing.has_lost_rows(&own.stamps()))) {

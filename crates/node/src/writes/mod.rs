@@ -14,7 +14,6 @@ mod encoder;
 mod forward;
 mod install;
 mod lead;
-mod mirror;
 mod pace;
 mod passed_on;
 mod permits;

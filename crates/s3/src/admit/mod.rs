@@ -11,7 +11,7 @@ use crate::{
     address::Address,
     delete::MAX_BATCH_KEYS,
     encryption,
-    error::{self, denied},
+    error::denied,
     policy, screen,
     signature::Signed,
     store::Store,
@@ -21,7 +21,6 @@ use crate::{
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Uri};
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Urgency};
-use oncekv_types::Format;
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 use s3s::{
     Body, S3Result,
@@ -91,9 +90,7 @@ impl Admission {
         if headers.contains_key(encryption::HEADER) {
             self.0.require_encryption().await?;
         }
-        if Tags::parse(screen::text(headers, TAGGING).unwrap_or_default())?.count().is_some() {
-            error::needs_format(&self.0.gate, Format::SEVENTH)?;
-        }
+        Tags::parse(screen::text(headers, TAGGING).unwrap_or_default())?;
         let is_public_read = screen::text(headers, ACL).is_some_and(|acl| acl.eq_ignore_ascii_case("public-read"));
         if is_public_read && self.0.public_key(path).await?.is_none() {
             return Err(s3_error!(NotImplemented, "public-read is taken only where the bucket's policy says the same"));

@@ -5,12 +5,8 @@ use crate::catalog::{self, BucketRecord, Catalog, MAX_BUCKETS, MAX_BYTES_WITH_RU
 use futures_util::future::BoxFuture;
 use oncekv_access::{AccessError, Exported, Grant, REFRESH_INTERVAL, Records, Role};
 use oncekv_service::Service;
-use oncekv_types::Format;
 use serde::de::{self, Deserializer as _, MapAccess};
-use serde_json::{
-    Map, Value,
-    value::{RawValue, to_raw_value},
-};
+use serde_json::value::{RawValue, to_raw_value};
 use std::{fmt, sync::Arc};
 
 /// Buckets without rules can be added to a list that is full of them, and take under 128 bytes each.
@@ -82,36 +78,6 @@ impl Exported for Catalog {
             Ok(to_raw_value(&own).expect("records have text keys"))
         })
     }
-
-    fn swap<'a>(
-        &'a self,
-        caller: &'a Grant,
-        through: Arc<dyn Service>,
-        name: &'a str,
-        from: Option<Value>,
-        to: Option<Value>,
-    ) -> BoxFuture<'a, Result<bool, AccessError>> {
-        Box::pin(async move {
-            let added =
-                to_raw_value(&Map::from_iter(to.clone().map(|to| (name.into(), to)))).expect("it has text keys");
-            let has = |record: Option<&BucketRecord>, wanted: &_| record.map(|it| serde_json::json!(it)) == *wanted;
-            let swap = |present: &mut Records<BucketRecord>| {
-                if !has(present.get(name), &from) {
-                    return Ok(());
-                }
-                let ruled = |record: &BucketRecord| record.has_rules.then_some(record.created_unix_ms);
-                let before = present.remove(name).as_ref().and_then(ruled);
-                add_parsed(present, self.parse(&added)?)?;
-                // Parting a bucket from its rules ends its versioning.
-                if before.is_some() && before != present.get(name).and_then(ruled) {
-                    caller.require(Role::Admin)?;
-                }
-                Ok::<_, AccessError>(())
-            };
-            self.through(through).edit(None, swap).await?;
-            Ok(has(self.cached(name).as_ref(), &to))
-        })
-    }
 }
 
 /// The buckets within the prefix, and one in which it lies if the caller covers that. The copy never changes that one
@@ -133,12 +99,7 @@ impl Catalog {
             return Err(TOO_MUCH);
         }
         let buckets = serde_json::Deserializer::from_str(records.get()).deserialize_map(ValidBuckets);
-        let buckets = buckets.map_err(|_| MALFORMED)?;
-        // A node of release 0.6.0 would not serve by it, and would drop it with its next change of any bucket.
-        if buckets.values().any(|record| record.policy.is_some()) && !self.gate.is_active(Format::SEVENTH)? {
-            return Err(AccessError::NeedsFormat("a bucket's policy", Format::SEVENTH));
-        }
-        Ok(buckets)
+        buckets.map_err(|_| MALFORMED)
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri, header};
 use oncekv_api::{IDEMPOTENCY_KEY, encode};
 use oncekv_gate::Caller;
-use oncekv_types::{Error, Format, Limit, MAX_KEY_BYTES};
+use oncekv_types::{Error, Limit, MAX_KEY_BYTES};
 use policy::Policy;
 use quick_xml::escape::escape;
 use reader::{Fields, Reader};
@@ -71,7 +71,6 @@ impl S3 {
         let bucket = address.bucket().filter(|name| !address.names_object() && s3s::path::check_bucket_name(name));
         let bucket = bucket.ok_or_else(|| s3_error!(MethodNotAllowed, "a form is sent to a bucket's URL"))?;
         support::check("PostObject", &head.uri, &head.headers)?;
-        error::needs_format(&self.store.gate, Format::SEVENTH)?;
         let seat = self.forms.0.try_acquire().map_err(|_| error::failed(Error::Overloaded(Limit::Memory)))?;
         let read = timeout(FIELDS_WITHIN, Reader::begin(&head.headers, body)).await;
         let (mut fields, file) = read.map_err(|_| s3_error!(RequestTimeout, "the fields took over 10 s"))??;

@@ -8,7 +8,7 @@ use crate::{
 };
 use futures_util::future::try_join;
 use oncekv_access::Role;
-use oncekv_types::{Folders, Format, Item, Key, Scan, ScanEntry, Space, Span, VersionId};
+use oncekv_types::{Folders, Item, Key, Scan, ScanEntry, Space, Span, VersionId};
 use s3s::{S3Result, dto::*, s3_error};
 use std::collections::BTreeSet;
 
@@ -26,23 +26,13 @@ enum Place {
 }
 
 /// The scan for a page of a bucket with versioning.
-fn scan_from(objects: &Span, folders: Option<&Folders>, marker: &Key, place: &Place, format: Format) -> Scan {
-    let folder = folders.filter(|_| objects.contains(marker)).and_then(|folders| folders.folder_of(marker));
+fn scan_from(objects: &Span, folders: Option<&Folders>, marker: &Key, place: &Place) -> Scan {
     let start = match place {
         Place::BeforeAll => marker.clone(),
-        // Format 6 can list only in the order in which versions are stored.
-        Place::After { version, .. } if format < Format::SEVENTH => version.position(marker).successor(),
-        Place::AfterAll if format < Format::SEVENTH && objects.contains(marker) => {
-            folder.map_or_else(|| marker.history().end, |folder| Folders::end_of(&folder, true))
-        }
         Place::After { version, .. } => marker.kept_before(version.kept_order()),
         Place::AfterAll => after(objects, folders, marker).start,
     };
-    if format < Format::SEVENTH {
-        Scan::of_versions(objects.from(&start))
-    } else {
-        Scan::of_histories(objects.from(&start))
-    }
+    Scan::of_histories(objects.from(&start))
 }
 
 impl Call<'_> {
@@ -59,7 +49,7 @@ impl Call<'_> {
         let (most, mut place) = (limit(input.max_keys, MAX_ENTRIES)?, self.place_within(&marker, id).await?);
         let listing = loop {
             let scan = match versions {
-                true => scan_from(&objects, folders.as_ref(), &marker, &place, self.store.gate.format()),
+                true => scan_from(&objects, folders.as_ref(), &marker, &place),
                 false => Scan::of(after(&objects, folders.as_ref(), &marker)),
             };
             let scan = Scan { folders: folders.clone(), ..scan };
@@ -78,15 +68,11 @@ impl Call<'_> {
         for (key, item) in listing.items() {
             let version_id = Some(text(match &place {
                 _ if item.id() != VersionId::Null || !with_null.insert(key) => lasting_id(item),
-                // Only in format 6, where keys that go on from it with a zero byte come before its history.
-                _ if *key < marker => self.shown_id(key, item).await?,
                 Place::After { null: None, .. } if *key == marker => lasting_id(item),
                 _ => VersionId::Null,
             }));
             let is_latest = Some(match item.is_marker() {
                 _ if !begun.insert(key) => false,
-                // Likewise: an earlier page may have had its value.
-                true if *key < marker => self.store.head(key).await?.is_none(),
                 true => true,
                 false => item.replaced_unix_ms().is_none(),
             });

@@ -145,7 +145,9 @@ async fn a_lifecycle_ends_with_its_bucket_though_the_deletion_fails_just_then() 
 async fn a_lifecycle_resumes_if_its_bucket_s_deletion_fails() {
     let server = Server::open().await;
     cut_a_deletion_short(&server, async || !server.access.buckets_with(|it| it.is_paused).is_empty()).await;
-    assert!(!server.access.export_rules().await.unwrap().unwrap().get().contains("paused"));
+    assert!(
+        !serde_json::to_string(&server.access.rules_to_copy("").await.unwrap().0.within).unwrap().contains("paused")
+    );
     assert!(!outlives(&server, Duration::from_secs(70)).await);
 }
 
@@ -158,11 +160,7 @@ async fn a_stored_lifecycle_that_no_bucket_shows_is_dropped_and_its_date_of_the_
     let rule = serde_json::json!({ "id": "", "prefix": "", "has_filter": false, "is_enabled": true, "expire_unix_ms": oncekv_types::LATEST_UNIX_MS + 1 });
     let stray = serde_json::json!({ "bucket": { "created_unix_ms": 1, "lifecycle": [rule] } });
     let table = serde_json::value::to_raw_value(&serde_json::json!({ "gone/": stray, "plain/": stray })).unwrap();
-    server
-        .access
-        .import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap(), oncekv_types::Format::SEVENTH)
-        .await
-        .unwrap();
+    server.access.import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap()).await.unwrap();
     tokio::time::pause();
     tokio::time::sleep(Duration::from_secs(90)).await;
     assert_eq!(Vec::from_iter(server.access.all_rules().await.unwrap().into_keys()), ["docs/"]);
@@ -220,11 +218,7 @@ async fn the_rules_of_a_restore_s_buckets_stay_while_more_come_and_their_version
     tokio::time::pause();
     for number in 0..8 {
         let table = serde_json::value::to_raw_value(&serde_json::json!({ format!("b{number}/"): rules })).unwrap();
-        server
-            .access
-            .import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap(), oncekv_types::Format::SEVENTH)
-            .await
-            .unwrap();
+        server.access.import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap()).await.unwrap();
         tokio::time::sleep(Duration::from_secs(10)).await;
     }
     assert_eq!(first().await, Some((versioning, 1)));

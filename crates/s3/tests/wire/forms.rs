@@ -2,7 +2,7 @@
 
 use crate::client::{Answer, Request, Server};
 use base64::prelude::*;
-use oncekv_types::{Format, Space};
+use oncekv_types::Space;
 use ring::hmac;
 use s3s::dto::{Timestamp, TimestampFormat};
 use std::time::{Duration, SystemTime};
@@ -83,8 +83,6 @@ async fn a_form_stores_nothing_that_its_policy_does_not_allow() {
     ] {
         assert_eq!(request.send_as_it_is().await.outcome(), outcome);
     }
-    server.outlook.send_modify(|outlook| outlook.format = Format::SIXTH);
-    assert_eq!(timed(60).send_as_it_is().await.outcome(), "409 OldFormat");
     assert_eq!(server.keys_in(Space::User), 0);
 }
 

@@ -2,8 +2,7 @@
 
 use crate::client::Server;
 use oncekv_access::{Credentials, KeySpec, Role};
-use oncekv_types::{Format, Space};
-use serde_json::json;
+use oncekv_types::Space;
 
 #[tokio::test]
 async fn a_presigned_url_allows_only_what_was_signed() {
@@ -152,22 +151,6 @@ async fn only_an_owner_sets_or_restores_a_policy_and_a_copy_of_a_part_of_its_buc
     }
     for (prefix, has_policy) in [("docs/", true), ("docs/ann/", false)] {
         assert_eq!(buckets.export_for(&admin, prefix).await.unwrap().get().contains("GetObject"), has_policy);
-    }
-}
-
-#[tokio::test]
-async fn no_backup_or_mirror_brings_a_policy_before_format_7() {
-    let server = Server::start(Some(Credentials::generate()), None).await;
-    let (_, admin) = server.access.look_up(&server.admin.as_ref().unwrap().id).await.unwrap();
-    let statement = r#"{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::new/*"}"#;
-    let record = json!({ "created_unix_ms": 1, "policy": format!(r#"{{"Statement":{statement}}}"#) });
-    let (records, buckets) = (serde_json::value::to_raw_value(&json!({ "new": record })).unwrap(), server.s3.buckets());
-    for (format, is_taken) in [(Format::SIXTH, false), (Format::SEVENTH, true)] {
-        server.outlook.send_modify(|outlook| outlook.format = format);
-        let checked = buckets.check(&admin, &records).await;
-        let swapped = buckets.swap(&admin, server.store.clone(), "new", None, Some(record.clone())).await;
-        assert_eq!([checked.is_ok(), swapped.is_ok()], [is_taken; 2]);
-        assert_eq!(buckets.export().await.unwrap().get().contains("GetObject"), is_taken);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::client::{Answer, Server};
 use oncekv_service::{Request, Service};
-use oncekv_types::{Action, Batch, Change, Condition, Format, Key, Operation, Source, Write};
+use oncekv_types::{Action, Batch, Change, Condition, Key, Operation, Source, Write};
 use std::time::Duration;
 
 /// More than one call to a node passes over.
@@ -133,19 +133,6 @@ async fn versions_are_listed_key_by_key_from_any_marker_though_keys_go_on_from_o
                 assert_eq!(listed, later, "after {marker}, in pages of {most}");
             }
         }
-    }
-}
-
-#[tokio::test]
-async fn pages_of_versions_have_each_once_before_an_upgrade_though_keys_have_zero_bytes() {
-    let server = Server::open().await;
-    server.outlook.send_modify(|outlook| outlook.format = Format::SIXTH);
-    let mut all = put_versions(&server, &WITH_ZERO_BYTES, &[2; 8]).await;
-    all.sort();
-    for most in [1, 3, 1000] {
-        let mut listed = all_versions(&server, "MOST", most).await;
-        listed.sort();
-        assert_eq!(listed, all, "in pages of {most}");
     }
 }
 

@@ -1,7 +1,6 @@
 //! A change of tags, beside other writes and its own retries.
 
 use crate::client::{Request, Server};
-use oncekv_types::Format;
 
 fn tag(server: &Server, value: &str) -> Request {
     let body = format!("<Tagging><TagSet><Tag><Key>k</Key><Value>{value}</Value></Tag></TagSet></Tagging>");
@@ -45,20 +44,4 @@ async fn tagging_undoes_no_put_that_comes_in_between() {
         assert_eq!([tagged.outcome(), put.outcome()], ["200"; 2]);
         assert_eq!(server.get("/docs/a").await.body, round);
     }
-}
-
-#[tokio::test]
-async fn tags_and_policies_wait_for_format_7() {
-    let server = Server::open().await;
-    server.put("/docs/a", "text").await;
-    server.outlook.send_modify(|outlook| outlook.format = Format::SIXTH);
-    let statement = r#"{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::docs/*"}"#;
-    for request in [
-        tag(&server, "v"),
-        server.request("PUT", "/docs/a").header("x-amz-tagging", "k=v"),
-        server.request("PUT", "/docs?policy=").body(format!(r#"{{"Statement":{statement}}}"#)),
-    ] {
-        assert_eq!(request.send().await.outcome(), "409 OldFormat");
-    }
-    assert_eq!(value(&server).await, None);
 }

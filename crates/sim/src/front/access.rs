@@ -75,12 +75,11 @@ pub(super) async fn revoke_keys_in_use(client: Client) {
     }
 }
 
-/// `None` before format 7, too.
 async fn make_token(client: &Client, key: &str) -> Option<Credentials> {
     let asked =
         serde_json::json!({ "prefixes": [format!("{PREFIX}access/")], "actions": ["read", "write"], "expires": "7d" });
     let made = client.send(Exchange::http_with(key, Request::post("/v1/tokens"), asked.to_string().into())).await;
-    assert!(made.is_passing() || matches!(made.status, 200 | 409), "new key: a request for a token got {made:?}");
+    assert!(made.is_passing() || made.status == 200, "new key: a request for a token got {made:?}");
     let made: serde_json::Value = serde_json::from_str(made.text()).ok()?;
     let bearer = made["token"].as_str()?.into();
     client.hit("access: a token was made");

@@ -55,19 +55,9 @@ pub(super) async fn await_newest_format(client: &Client) -> bool {
 /// Sends a write until it has its answer, and at times twice at once.
 pub(super) async fn once(client: &Client, head: Builder, body: Bytes) -> Answer {
     let exchange = Exchange::http(head.header("idempotency-key", client.serial().to_string()), body);
-    let is_upgraded = std::cell::Cell::new(false);
-    let attempt = async || {
-        let answer = match client.chance(20) {
-            true => join(client.send(exchange.clone()), client.send(exchange.clone())).await.0,
-            false => client.send(exchange.clone()).await,
-        };
-        if !answer.text().contains("old_format") {
-            return answer;
-        }
-        assert!(!is_upgraded.get(), "wrong answer: {answer:?}, though every node had the newest format");
-        is_upgraded.set(client.ask(|cluster| cluster.is_upgraded()).await);
-        // Like a 503, it speaks only for its attempt: another node may have heard that the upgrade is finished.
-        Answer { status: 503, ..answer }
+    let attempt = async || match client.chance(20) {
+        true => join(client.send(exchange.clone()), client.send(exchange.clone())).await.0,
+        false => client.send(exchange.clone()).await,
     };
     loop {
         let was_calm = client.is_calm();

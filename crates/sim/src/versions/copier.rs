@@ -6,8 +6,8 @@ use super::{Listed, model};
 use crate::{Cluster, Load};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Base, Change, Condition, Content, Error, Form, Format, Install, Installed, Installing, Item, Keep, Key,
-    MirrorRefusal, Order, Outcome, PageSize, Point, Row, Scan, Space, Span, Stage, Stamp, Value, Write,
+    Base, Change, Condition, Content, Error, Form, Install, Installed, Installing, Item, Keep, Key, MirrorRefusal,
+    Order, Outcome, PageSize, Point, Row, Scan, Space, Span, Stage, Stamp, Value, Write,
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -123,8 +123,7 @@ impl Cluster {
     /// So that the status can be compared with a scan. The client, which waits while there is no load, then begins anew.
     pub(crate) fn drop_staged_rows(&mut self) {
         let span = Span::prefix(Key::new(Space::User, PREFIX));
-        let has_format = self.machines.iter().any(|machine| machine.media().formats.active >= Format::SEVENTH);
-        if std::mem::take(&mut self.versions.may_have_staged) && has_format {
+        if std::mem::take(&mut self.versions.may_have_staged) {
             self.fence(&span);
             self.install(&span, Installing::Drop);
             self.versions.undone.0.push((span, self.now));

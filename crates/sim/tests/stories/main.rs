@@ -31,7 +31,6 @@ mod leases;
 mod locks;
 mod long_absences;
 mod lost_disks;
-mod mirror;
 mod old_witnesses;
 mod overload;
 mod placement;

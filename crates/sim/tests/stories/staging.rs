@@ -240,6 +240,45 @@ fn only_the_sealed_rounds_are_installed_and_a_drop_takes_the_others() {
 }
 
 #[test]
+fn a_fence_outlasts_a_merge_and_a_restart_of_every_node() {
+    use crate::reshaping::{HIGH, LOW, order, range_of, split};
+    tell(Shape::default(), |cluster| {
+        let ((merge, _), span) = (split(cluster), Span::only(&key(HIGH)));
+        let stage = |cluster: &mut Cluster, ticket| {
+            let late = made_up(2, "late", None);
+            cluster.call(0, stage_request(ticket, 1, &(key(HIGH), None), Some(late.row), Some(late.content)))
+        };
+        let before = ticket_for(cluster, &key(HIGH));
+        cluster.fence(&span);
+        order(cluster, merge, |cluster| range_of(cluster, HIGH).id == range_of(cluster, LOW).id);
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+        assert_eq!(stage(cluster, before), Ok(Response::Written(Outcome::NotMirrored(MirrorRefusal::Stale))));
+        let after = ticket_for(cluster, &key(HIGH));
+        assert_eq!(stage(cluster, after), Ok(Response::Written(Outcome::Staged)));
+        cluster.install(&span, Installing::Drop);
+    });
+}
+
+#[test]
+fn the_time_by_which_a_mirror_s_lag_goes_is_the_same_at_a_node_with_a_fast_clock() {
+    tell(Shape::default(), |cluster| {
+        cluster.kill(0);
+        cluster.machines[0].wall_skew_ms = 1800;
+        cluster.start(0);
+        cluster.wait_until_healthy();
+        cluster.start_servers();
+        cluster.sleep(secs(1));
+        let [fast, right] = [0, 1].map(|node| {
+            let mut body = cluster.http_bytes(node, http::Request::get("/v1/copy/notes?prefix=")).unwrap();
+            oncekv_api::copy::take_record::<oncekv_api::copy::StoredNotes>(&mut body, usize::MAX).unwrap().now_unix_ms
+        });
+        assert!(fast < right + 300, "{fast} came before {right}");
+    });
+}
+
+#[test]
 fn a_fence_stops_a_row_and_an_install_whose_ticket_is_older() {
     tell_of_a_copy(Shape::default(), |cluster| {
         let staged = stage_value(cluster, 1, "a", 1);

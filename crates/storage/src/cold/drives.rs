@@ -26,7 +26,7 @@ pub const SHORT_PERCENT: u64 = 5;
 /// What the cluster has decided.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DrivePolicy {
-    /// Whether format 7 is active. Until then no drive is taken into use.
+    /// False until the node has set a policy. Until then no drive is taken into use.
     pub is_allowed: bool,
     /// Whether each range has another node to repair its values from.
     pub has_peers: bool,

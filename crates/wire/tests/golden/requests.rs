@@ -476,13 +476,6 @@ fn brief_keys() {
 }
 
 #[test]
-fn a_key_between_two_sites() {
-    let mut golden = Golden::default();
-    golden.record(oncekv_types::StoredKey { key: key(), item: None, blob: Some(Default::default()) });
-    insta::assert_snapshot!(golden);
-}
-
-#[test]
 fn a_given_date_beside_that_of_a_rule() {
     let mut golden = Golden::default();
     golden.record(oncekv_types::GivenDate { rule_since: 9.try_into().ok(), ..oncekv_types::GivenDate::shared(5) });

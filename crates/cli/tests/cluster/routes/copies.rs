@@ -1,11 +1,17 @@
 //! A copy's routes give a key nothing that it lacks on the others.
 
 use super::Guarded;
-use crate::deltas::words;
+use crate::{deltas::words, harness::until};
 use bytes::Bytes;
 use oncekv_api::{EDITS, copy::*};
 use oncekv_types::{
     Content, CutView, Install, Installing, Key, Point, Row, Selection, Space, Span, Stage, Stamp, Value, WantedValue,
+    checksum,
+};
+use serde_json::json;
+use std::{
+    io::{self, Read as _, Write},
+    net::TcpStream,
 };
 
 fn span(prefix: &str) -> Span {
@@ -109,4 +115,84 @@ fn a_copy_s_read_has_no_text_that_edits_removed() {
         let (status, body) = read(&node, &reader, &request);
         assert_eq!((status, memchr::memmem::find(&body, b"between us")), (200, None), "{request:?}");
     }
+}
+
+/// A prefix under `eve/` with the same CRC. That is linear, so this solves a set of equations.
+fn twin_of(prefix: &str) -> String {
+    let text =
+        |flips: u128| format!("eve/{}", String::from_iter((0..96).map(|at| ['a', 'c'][(flips >> at) as usize & 1])));
+    let effect = |text_of: &str| checksum(text_of.as_bytes()) ^ checksum(text(0).as_bytes());
+    let reduce =
+        |rows: &[(u64, u128)], row: (u64, u128)| rows.iter().fold(row, |row, it| row.min((row.0 ^ it.0, row.1 ^ it.1)));
+    let mut rows = Vec::new();
+    for at in 0..96 {
+        rows.push(reduce(&rows, (effect(&text(1 << at)), 1 << at)));
+    }
+    let twin = text(reduce(&rows, (effect(prefix), 0)).1);
+    assert_eq!(checksum(twin.as_bytes()), checksum(prefix.as_bytes()));
+    twin
+}
+
+#[test]
+fn a_prefix_with_the_checksum_of_another_has_notes_of_its_own() {
+    let node = Guarded::start();
+    let tenants = [(node.key("owner", "ada/"), "ada/".to_owned()), (node.key("owner", "eve/"), twin_of("ada/"))];
+    for (key, prefix) in &tenants {
+        let restored = json!({ "backup": prefix, "from": "" }).to_string();
+        assert_eq!(node.send(key, &format!("PUT /v1/last-restore?prefix={prefix}"), &[], restored).status, 204);
+        assert_eq!(node.send(key, &format!("PUT /v1/copy/notes?prefix={prefix}&name=n"), &[], prefix).status, 200);
+    }
+    for (key, prefix) in &tenants {
+        assert_eq!(
+            node.send(key, &format!("GET /v1/last-restore?prefix={prefix}"), &[], "").json()["backup"],
+            **prefix
+        );
+        let mut body = node.send(key, &format!("GET /v1/copy/notes?prefix={prefix}"), &[], "").body.into();
+        let stored: StoredNotes = take_record(&mut body, usize::MAX).unwrap();
+        assert_eq!(Vec::from_iter(stored.notes.iter().map(|note| &note.bytes)), [prefix]);
+    }
+}
+
+const VALUE_BYTES: usize = 16 << 20;
+
+fn with_largest_values() -> Guarded {
+    let (node, mut value) = (Guarded::start(), vec![0; VALUE_BYTES]);
+    rand::fill(&mut value[..]);
+    for key in ["k", "l"] {
+        assert_eq!(node.send(&node.admin, &format!("PUT /v1/kv/{key}"), &[], &value).status, 200);
+    }
+    node
+}
+
+/// Asks for both. Gives the connection if the answer has begun well.
+fn begin_read(node: &Guarded, token: &str) -> Option<TcpStream> {
+    let snapshot = open_cut(node, token, "").snapshots[0].1;
+    let values = ["k", "l"].map(|key| WantedValue { position: Key::user(key).unwrap(), has_base: false }).into();
+    let body = Bytes::from(Records::of(&Read::Values { snapshot, values, room_bytes: 2 * VALUE_BYTES as u32 }));
+    let headers = format!("Authorization: Bearer {token}\r\nConnection: close\r\nContent-Length: {}", body.len());
+    let (mut socket, mut start) = (TcpStream::connect(("127.0.0.1", node.cluster.port)).unwrap(), [0; 12]);
+    rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 256 << 10).unwrap();
+    socket
+        .write_all(&[format!("POST /v1/copy/read HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes(), &body].concat())
+        .unwrap();
+    socket.read_exact(&mut start).unwrap();
+    start.ends_with(b"200").then_some(socket)
+}
+
+#[test]
+fn a_revocation_breaks_off_a_mirror_s_read() {
+    let node = with_largest_values();
+    let reader = node.key("read-only", "");
+    let mut socket = begin_read(&node, &reader).unwrap();
+    node.run(&format!("key revoke {}", reader.split_once('.').unwrap().0)).text();
+    assert!(io::copy(&mut socket, &mut io::sink()).unwrap_or(0) < VALUE_BYTES as u64);
+}
+
+#[test]
+fn a_mirror_s_slow_reads_leave_memory_for_others() {
+    let (node, mut unread) = (with_largest_values(), Vec::new());
+    until("more answers have begun than the memory holds", || {
+        unread.extend(begin_read(&node, &node.admin));
+        unread.len() == 5
+    });
 }

@@ -6,7 +6,7 @@ use oncekv_api::encode;
 use oncekv_http::ROUTES;
 use serde_json::json;
 
-const PARAMETERS: [&str; 6] = ["limit", "since", "since=now&wait", "cursor", "version", "from"];
+const PARAMETERS: [&str; 5] = ["limit", "since", "since=now&wait", "cursor", "version"];
 /// `#` stands for the number.
 const HEADERS: [(&str, &str); 12] = [
     ("Oncekv-Timeout", "#"),
@@ -22,19 +22,14 @@ const HEADERS: [(&str, &str); 12] = [
     ("If-Match", "\"#\""),
     ("Date", "#"),
 ];
-const BODIES: [(&str, &str); 9] = [
+const BODIES: [(&str, &str); 7] = [
     ("PATCH /v1/kv/k", "# 0 0\n"),
     ("PATCH /v1/kv/k", "1 # 0\n"),
     ("PATCH /v1/kv/k", "end 0 #\n"),
     ("POST /v1/batch", "{\"put\":\"k\",\"size\":#}\n\n"),
     ("PUT /v1/rules/r/", r##"{"expire":"#","history":{"every":"#","for":"#"}}"##),
     ("POST /v1/keys", r#"{"role":"read-only","expires_in_seconds":#}"#),
-    ("POST /v1/mirror/read", r#"{"keys":[["k",#],["k",#]],"has_bases":true}"#),
     ("POST /v1/delete", r##"{"keys":["k"],"versions":["#"]}"##),
-    (
-        "PUT /v1/mirror?prefix=m/",
-        r#"{"content":{"plan":{"prefix":"m/","source":"","generation":#,"is_promoted":true}},"deletes":false}"#,
-    ),
 ];
 
 fn extremes() -> Vec<String> {
@@ -88,9 +83,7 @@ fn no_number_time_or_date_causes_a_panic_or_stops_a_copy() {
             );
         }
         for parameter in PARAMETERS {
-            for line in
-                ["GET /v1/scan?prefix=k&", "GET /v1/kv/k?", "POST /v1/delete-prefix?prefix=z&", "PUT /v1/mirror/fence?"]
-            {
+            for line in ["GET /v1/scan?prefix=k&", "GET /v1/kv/k?", "POST /v1/delete-prefix?prefix=z&"] {
                 send(&format!("{line}{parameter}={}", encode(text)), &[], "");
             }
         }
@@ -113,11 +106,9 @@ fn no_number_time_or_date_causes_a_panic_or_stops_a_copy() {
 #[test]
 fn a_body_past_its_route_s_limit_is_refused_unread() {
     let node = Guarded::start();
-    let permission = super::mirrors::permission(&node, None);
     let takes_none = [
         "/v1/accept-clocks",
         "/v1/confirm-rules",
-        "/v1/mirror/fence",
         "/v1/drains/",
         "/v1/repair/pause",
         "/v1/repair/resume",
@@ -133,10 +124,7 @@ fn a_body_past_its_route_s_limit_is_refused_unread() {
         };
         let line = format!("{} {}{query}", route.method, route.path);
         let status = |bytes| {
-            let headers = format!(
-                "Authorization: Bearer {}\r\nOncekv-Mirror: {permission}\r\nContent-Length: {bytes}",
-                node.admin
-            );
+            let headers = format!("Authorization: Bearer {}\r\nContent-Length: {bytes}", node.admin);
             node.cluster.node(1).raw(format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n"))
         };
         assert_eq!([status(route.body_bytes), status(route.body_bytes + 1)], [400, 413], "{line}");
@@ -152,8 +140,6 @@ fn a_cluster_at_the_limits_of_keys_attributes_rules_and_buckets_can_be_copied() 
     };
     let names = Vec::from_iter((0..256).map(|number| format!("kept/{number:03}{}", "\u{1}".repeat(1016))));
     send("POST /v1/batch", &[], names.iter().map(|key| format!("{}\nx\n", json!({ "put": key, "size": 1 }))).collect());
-    let keys = Vec::from_iter(names.iter().map(|name| (name, 1)));
-    send("POST /v1/mirror/read", &[], json!({ "keys": keys, "has_bases": false }).to_string());
     // Its leader writes that expiry as a date, which is longer.
     let attributes = format!("oncekv-expires-unix-ms=99999s&note={}", "x".repeat(8160));
     send("PUT /v1/kv/kept/full", &[("Oncekv-Restore", "true"), ("Oncekv-Attributes", &attributes)], "x".into());
@@ -162,8 +148,6 @@ fn a_cluster_at_the_limits_of_keys_attributes_rules_and_buckets_can_be_copied() 
     let rules = json!({ "docs/": { "bucket": { "created_unix_ms": 1, "lifecycle": lifecycle } } });
     let buckets = json!({ "docs": { "created_unix_ms": 1, "has_rules": true } });
     send("PUT /v1/registries", &[], json!({ "registries": { "buckets": buckets, "rules": rules } }).to_string());
-    let digests = serde_json::Map::from_iter((0..10_000).map(|it| (format!("buckets/{it:063}"), u64::MAX.into())));
-    send("PUT /v1/mirror?prefix=m/", &[], json!({ "content": { "records": digests }, "deletes": false }).to_string());
     check_copies(&node);
 }
 

@@ -59,14 +59,8 @@ async fn values_of_all_sizes_arrive_intact_at_a_slow_receiver_whose_reports_repa
     let (sender, receiver, gauge) = lane().await;
     let ((reports, mut lane), inbox, arriving) = (socket::split(sender), Inbox::default(), &Semaphore::new(1 << 30));
     let nth = |n: usize| message(n as u8, &[n * 7919 % 900_000, n % 3 * 5000, n * 104_729 % 90_000]);
-    let receiving = Receiver {
-        from: NodeId::of("n1"),
-        lane: Lane::Log,
-        inbox: &inbox,
-        arriving,
-        reports_early: true,
-        relief: &Default::default(),
-    };
+    let receiving =
+        Receiver { from: NodeId::of("n1"), lane: Lane::Log, inbox: &inbox, arriving, relief: &Default::default() };
     let send_all = async {
         let mut most_bytes = 0;
         for n in 0..300 {

@@ -52,7 +52,6 @@ impl Trial {
             lane: Lane::Log,
             inbox: &self.inbox,
             arriving,
-            reports_early: true,
             relief: &Default::default(),
         };
         let drain_inbox = async {

@@ -32,9 +32,6 @@ impl Sweep {
     /// Returns whether there is more to do at once.
     pub async fn step(&mut self, cx: &Cx, today_unix_ms: u64) -> Served<bool> {
         let (range, start) = (self.basis.range, &self.basis.span.start);
-        if let Some(note) = cx.with(|replicas, _| replicas.get(range)?.unnoted_delays()) {
-            commit(cx, start, note).await?;
-        }
         if self.rest_unix_ms.contains(&today_unix_ms) {
             return Ok(false);
         }

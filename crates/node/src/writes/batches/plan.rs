@@ -14,8 +14,8 @@ use futures_util::{StreamExt, stream};
 use oncekv_service::{Request, Response};
 use oncekv_storage::{MOST_OWNERS, RowSize};
 use oncekv_types::{
-    Action, Attributes, Batch, BatchId, BatchOutcome, Destination, Error, Form, Format, Item, Key, Limit,
-    MAX_BATCH_BYTES, Misfit, Operation, PIECES, Patch, RangeId, Stamp, Value, is_derived,
+    Action, Attributes, Batch, BatchId, BatchOutcome, Destination, Error, Form, Item, Key, Limit, MAX_BATCH_BYTES,
+    Misfit, Operation, PIECES, Patch, RangeId, Stamp, Value, is_derived,
 };
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Op, Section};
 use std::collections::{BTreeMap, BTreeSet};
@@ -177,7 +177,7 @@ fn take_borrowed(env: &Env, derived: &mut Vec<(Derived, Option<Item>)>) -> Resul
 
 /// For the moves that don't rename in place, so that each source's range knows where its value has gone.
 fn name_destinations(env: &Env, batch: &Batch, id: BatchId, units: &mut [Unit]) {
-    let clauses = units.iter_mut().flat_map(|(clauses, _)| clauses).filter(|_| env.formats.active() >= Format::SEVENTH);
+    let clauses = units.iter_mut().flat_map(|(clauses, _)| clauses).filter(|_| !env.makes_data_of_format_6());
     for source in clauses.filter(|clause| clause.is_source && clause.deed == Deed::Delete) {
         let operation = usize::from(source.operation.expect("a source has one"));
         let (key, began) = (batch.operations[operation].key.clone(), Stamp::at(env.clock.time()));
@@ -256,12 +256,10 @@ impl Leader {
 
     /// Takes out the edits that can join their keys' tails, and so need no value read.
     fn take_short_edits(&self, derived: &mut Vec<(Derived, Option<Item>)>) -> Result<Vec<Unit>, Halt> {
-        let (is_active, most_bytes) =
-            self.cx.env(|env| (env.formats.active() >= Format::SEVENTH, entry_bytes(env) / 2));
+        let most_bytes = self.cx.env(|env| entry_bytes(env) / 2);
         let is_short = |(Derived { action, read, .. }, item): &mut (Derived, Option<Item>)| match (action, item) {
             (Action::Edit(patch), Some(item)) if let Ok(size_bytes) = patch.reach.size_after(item) => {
-                is_active
-                    && patch.claims.is_empty()
+                patch.claims.is_empty()
                     && patch.edits.bytes().len() <= most_bytes
                     && self.editor.fits_tail(&read.key, item, patch, size_bytes, false)
             }

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Action, BatchCommand, BatchPhase, Put, WriteCommand};
 use oncekv_storage::MOST_OWNERS;
-use oncekv_types::{ClusterTime, Error, Form, Format, Key, Limit, NodeId, Outcome, RangeId, Term, Value, Version};
+use oncekv_types::{ClusterTime, Error, Form, Key, Limit, NodeId, Outcome, RangeId, Term, Value, Version};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Prepare, Reply, Section};
 
 /// What all of a section's entries have in common.
@@ -176,7 +176,7 @@ impl Leader {
         Clause { key, is_transfer, .. }: Clause,
         new: NewValue,
     ) -> Served<(Entry, Option<Key>)> {
-        let may_be_delta = !is_transfer && self.cx.env(|env| env.formats.active() >= Format::SEVENTH);
+        let may_be_delta = !is_transfer;
         let (fingerprint, encoded_for) = (new.value.fingerprint(), if may_be_delta { &key } else { &staged });
         let Encoded { blob, form } =
             self.encoder.encode_if_suited(proposer.range, encoded_for, version, new.value).await?;
