@@ -74,6 +74,8 @@ struct Source {
     service: Arc<dyn Service>,
     caller: Caller,
     values: bool,
+    /// No page waits for a majority after this.
+    until: Option<Instant>,
 }
 
 /// A scan that the store keeps open for us, and is told to close when this is dropped.
@@ -138,7 +140,7 @@ impl Source {
         loop {
             match self.fetch(|page| Request::NextPage { cursor: cursor.clone(), page }, wanted, true).await {
                 Err(Error::Overloaded(_)) => deadline = Instant::now() + MIDWAY_PATIENCE,
-                Err(Error::Unavailable) if Instant::now() < deadline => {}
+                Err(Error::Unavailable) if Instant::now() < self.until.map_or(deadline, |it| it.min(deadline)) => {}
                 fetched => return fetched.map(|(fetched, _)| fetched),
             }
             tokio::time::sleep(Duration::from_millis(50)).await;
@@ -259,7 +261,8 @@ impl Gate {
         caller: &Caller,
         scan: &Scan,
     ) -> Result<(Batch, Option<Key>, OpenScan), Error> {
-        let source = Source { gate: self.clone(), service: service.clone(), caller: caller.clone(), values: false };
+        let source =
+            Source { gate: self.clone(), service: service.clone(), caller: caller.clone(), values: false, until: None };
         let (first, open) = source.fetch(|page| Request::Scan { scan: scan.clone(), page }, u64::MAX, false).await?;
         Ok((first.batch, first.cursor.map(|cursor| cursor.next), OpenScan { source, open }))
     }
@@ -273,7 +276,8 @@ impl Gate {
         values: bool,
         limit: Option<u64>,
     ) -> Result<Pages, Error> {
-        let source = Source { gate: self.clone(), service: service.clone(), caller: caller.clone(), values };
+        let source =
+            Source { gate: self.clone(), service: service.clone(), caller: caller.clone(), values, until: None };
         let wanted = limit.unwrap_or(u64::MAX);
         let request = |page| match &start {
             Start::New(scan) => Request::Scan { scan: scan.clone(), page },
@@ -306,6 +310,12 @@ fn has_large_value(batch: &Batch) -> bool {
 }
 
 impl Pages {
+    /// From then on, a page that finds no majority fails the scan at once.
+    pub(crate) fn patient_until(mut self, until: Instant) -> Self {
+        self.source.until = Some(until);
+        self
+    }
+
     /// `None` at the limit, or at the end of the span. Don't call it again after an error.
     pub async fn next(&mut self) -> Result<Option<Batch>, Error> {
         let fetched = match std::mem::replace(&mut self.next, Next::End(Rest::Nothing)) {

@@ -69,6 +69,6 @@ impl Wait {
     async fn scan(&self, span: &Span, since: &Point) -> Result<Pages, Error> {
         self.caller.renew_time();
         let start = Start::Changes(Scan::of(span.clone()), Some(since.clone()));
-        self.gate.scan(&self.service, &self.caller, start, self.values, self.limit).await
+        Ok(self.gate.scan(&self.service, &self.caller, start, self.values, self.limit).await?.patient_until(self.until))
     }
 }

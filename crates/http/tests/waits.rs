@@ -8,7 +8,7 @@ use oncekv_access::Access;
 use oncekv_gate::{Gate, Limits};
 use oncekv_service::*;
 use oncekv_sim::Embedded;
-use oncekv_types::{Cursor, Error, Key, NodeId, Page};
+use oncekv_types::{Change, Cursor, Error, Key, NodeId, Page, PageSize, Value, Write};
 use std::{
     sync::{
         Arc,
@@ -16,7 +16,11 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
 
 /// It tells of a change. The scan for that then gets an empty first page, and this error for the next.
 struct Cluster {
@@ -58,6 +62,46 @@ async fn a_wait_ends_in_time_with_its_point_though_a_later_page_fails() {
         assert!(answer.contains(r#"{"done":true,"count":0,"point":"#), "{answer}");
         assert!(cluster.has_woken.load(SeqCst));
     }
+}
+
+/// The store has a change by the time that a reader waits for one. After a scan's first page it is cut off.
+struct CutOff(Arc<Embedded>);
+
+impl Service for CutOff {
+    fn call(&self, request: Request) -> BoxFuture<'static, Answer> {
+        match request {
+            Request::NextPage { .. } => Box::pin(async { Err(Error::Unavailable) }),
+            Request::AwaitChange { .. } => {
+                let put = |name| {
+                    let (value, attributes) = (Value::new("new".into()), Default::default());
+                    let change = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+                    self.0.call(Request::Write(Write::new(Key::user(name).unwrap(), change, Default::default())))
+                };
+                let puts = futures_util::future::try_join_all(["a/1", "a/2"].map(put));
+                Box::pin(async { puts.await.map(|_| Response::Changed) })
+            }
+            Request::ScanChanges { scan, since, page } => {
+                self.0.call(Request::ScanChanges { scan, since, page: PageSize { entries: 1, ..page } })
+            }
+            _ => self.0.call(request),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_later_scan_that_is_cut_off_amid_its_changes_breaks_off_at_the_wait_s_time() {
+    let service = Arc::new(CutOff(Embedded::new()));
+    let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
+    let address = serve(service.clone(), &gate, Access::open(service, Vec::new())).await;
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let request = "GET /v1/scan?prefix=a/&since=now&wait=3s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    socket.write_all(request.as_bytes()).await.unwrap();
+    // Any other scan's page is tried for 20 s.
+    let mut answer = Vec::new();
+    let _or_is_reset =
+        timeout(Duration::from_secs(15), socket.read_to_end(&mut answer)).await.expect("it outlasted its wait");
+    let answer = String::from_utf8(answer).unwrap();
+    assert!(answer.contains(r#""key":"a/1""#) && !answer.contains("done"), "{answer}");
 }
 
 /// Pages after the first find no majority until then.
