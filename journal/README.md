@@ -72,6 +72,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Unseen damage](unseen-damage.md) | `verify` covers all that a restart needs, and deleted files are copied back |
 | [Gaps](gaps.md) | A range stops when most of its journals have lost synced entries |
 | [Damaged bases](damaged-bases.md) | A delta needs a base that every member has, or that a majority has just checked |
+| [Waits for a disk or a leader](waits.md) | One wait for a read, which ends at a stall, and one call to a leader, which ends once that is deposed |
 
 ## Replication
 

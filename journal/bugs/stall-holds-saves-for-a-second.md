@@ -10,6 +10,7 @@
 | The old leader's own callers waited until it learnt the new route | A later term in its replica is enough for it to ask for verdicts |
 | A range with a proposed split was not handed over | It is now |
 
-**What is left.** A range that is merging, or changing its members, keeps its leader through a stall. No run has met that.
+A range that is merging or changing its members is handed over too. `a_range_that_is_merging_does_not_wait_for_its_leader_s_stalled_disk` and
+`a_range_that_is_changing_members_does_not_wait_for_its_leader_s_stalled_disk` stall its leader at each step. The longest save then takes 0.7 s, most of which is the merge's own pause.
 
 **Test.** `disks_that_stall_in_turn_add_little_to_any_put` passes 24 of 24 seeds. Its first four meet only the first cause.

@@ -142,12 +142,13 @@ impl Checks {
             }
         }
         while !progress.finished {
-            let step = move |view: &View| (digest_some(view, &mut span, &mut progress, limits), span, progress);
+            let step = move |view: &View| {
+                digest_some(view, &mut span, &mut progress, limits).map(|wanted| (wanted, span, progress))
+            };
             let wanted;
-            (wanted, span, progress) = self.cx.read_index(&view, step).await;
-            let wanted = wanted?;
+            (wanted, span, progress) = self.cx.read_index(&view, step).await?;
             let reading = self.cx.env(|env| env.store.is_pinned(pin).then(|| env.store.read_uncached(wanted)));
-            let values = self.cx.values(reading.ok_or(Error::ScanGone)?).await;
+            let values = self.cx.values(reading.ok_or(Error::ScanGone)?).await?;
             progress.damaged += values.iter().filter(|value| value.is_none()).count() as u64;
             self.update(id, |shown| *shown = CheckProgress { finished: false, ..progress })?;
         }

@@ -319,6 +319,9 @@ impl Core {
         services.coordination.on_tick(replicas, env)?;
         self.requests.on_tick(now);
         env.read_rounds.on_tick();
+        if env.turns_to_peers() {
+            env.waiters.end_late_reads(now);
+        }
         env.waiters.on_tick(now);
         Ok(())
     }

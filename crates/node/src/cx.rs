@@ -1,7 +1,7 @@
 //! A task's handle on the replicas and what they stand on, and the things that it can wait for.
 
 use crate::{
-    env::Env,
+    env::{Env, Late},
     replicas::Replicas,
     task::{Fail, Served, Shared, Task, survive},
 };
@@ -9,11 +9,8 @@ use futures_util::{
     FutureExt,
     future::{Either, select},
 };
-use oncekv_storage::{
-    Reading, View,
-    disk::{JobId, Work},
-};
-use oncekv_types::{Key, Moment, NodeId, Value};
+use oncekv_storage::{Reading, View, disk::Work};
+use oncekv_types::{Key, Moment, NodeId, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{
     pin::pin,
@@ -103,32 +100,48 @@ impl Cx {
         self.call(node, op, self.now() + Duration::from_secs(15)).await
     }
 
-    /// Must follow the start of the job with no `await` in between.
-    pub async fn job(&self, job: JobId) -> Vec<Option<Value>> {
-        self.env(|env| env.waiters.job(job)).await.expect("every job ends")
+    /// Stores blobs that wait for repair. No peer can do that for this node, so it waits out a stall.
+    pub async fn repair(&self, blobs: Vec<(Key, Version, Value)>) -> oncekv_storage::Result<()> {
+        if let Some(job) = self.env(|env| env.store.repair(blobs))? {
+            self.env(|env| env.waiters.job(job, None)).await.expect("every job ends").ok();
+        }
+        Ok(())
     }
 
-    /// Must follow the start of the read with no `await` in between.
-    pub async fn values(&self, reading: Reading) -> Vec<Option<Value>> {
+    /// Every wait for a read of this node's disk is this one. It ends once the disk has stalled, as whoever asked is then
+    /// better off asking a peer. Must follow the start of the read with no `await` in between.
+    pub async fn values_unless_late(&self, reading: Reading) -> Result<Vec<Option<Value>>, Late> {
         match reading {
-            Reading::Ready(values) => values,
-            Reading::Started(job) => self.job(job).await,
+            Reading::Ready(values) => Ok(values),
+            Reading::Started(job) => {
+                self.env(|env| env.waiters.job(job, Some(env.now.moment))).await.expect("every job ends")
+            }
         }
     }
 
-    /// Reads a snapshot of the index off the loop. The places that it finds are valid only if the snapshot is pinned.
-    pub async fn read_index<T: Send + 'static>(
-        &self,
-        view: &View,
-        read: impl FnOnce(&View) -> T + Send + 'static,
-    ) -> T {
-        let view = view.clone();
-        let (work, output) = Work::new(move || read(&view));
-        self.job(self.env(|env| env.store.start_work(work))).await;
-        output.take()
+    /// The same, and it fails with [`Fail::Lost`].
+    pub async fn values(&self, reading: Reading) -> Served<Vec<Option<Value>>> {
+        self.values_unless_late(reading).await.map_err(|_| Fail::Lost)
     }
 
-    /// Gives up with [`Fail::Lost`] if this node's disk stalls, as whoever asked is then better off asking elsewhere.
+    /// Reads a snapshot of the index off the loop. The places that it finds are valid only if the snapshot is pinned.
+    pub async fn read_index<T: Send + 'static, E: Into<Fail> + Send + 'static>(
+        &self,
+        view: &View,
+        read: impl FnOnce(&View) -> Result<T, E> + Send + 'static,
+    ) -> Served<T> {
+        // Each job would keep its snapshot in memory for as long as the stall lasts.
+        if self.env(|env| env.turns_to_peers() && env.store.oldest_work().is_some_and(|job| env.waiters.is_late(job))) {
+            self.tick().await;
+            return Err(Fail::Lost);
+        }
+        let view = view.clone();
+        let (work, output) = Work::new(move || read(&view));
+        self.values(Reading::Started(self.env(|env| env.store.start_work(work)))).await?;
+        output.take().map_err(Into::into)
+    }
+
+    /// For a wait that needs this node's disk to write. It fails with [`Fail::Lost`] at a stall.
     pub async fn unless_stalled<T>(&self, work: impl Future<Output = T>) -> Served<T> {
         let stalled = async {
             while !self.env(|env| env.peers.own().stalled) {
@@ -142,7 +155,7 @@ impl Cx {
     }
 
     /// Brings the keys' records into memory, so that looking them up doesn't hold up the loop.
-    pub async fn warm(&self, keys: impl IntoIterator<Item = &Key>) -> oncekv_storage::Result<()> {
+    pub async fn warm(&self, keys: impl IntoIterator<Item = &Key>) -> Served<()> {
         let mut keys: Vec<_> =
             self.env(|env| keys.into_iter().filter(|key| !env.store.is_cached(key)).cloned().collect());
         // A checkpoint may end meanwhile. If one does again, the keys' blocks are at least cached.

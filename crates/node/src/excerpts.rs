@@ -63,5 +63,5 @@ async fn blob(
 ) -> Served<Option<Vec<Value>>> {
     let record = cx.env(|env| env.store.view().item(key))?;
     let Some(located) = record.and_then(|record| record.locate_version(key, version)) else { return Ok(None) };
-    Ok(cx.values(cx.env(|env| start(&mut env.store, located))).await.into_iter().collect())
+    Ok(cx.values(cx.env(|env| start(&mut env.store, located))).await?.into_iter().collect())
 }

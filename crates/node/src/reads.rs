@@ -185,8 +185,7 @@ async fn read_where_least_busy(
 pub async fn find_kept(cx: &Cx, key: &Key, selector: Selector) -> Served<(Option<(Key, Record)>, oncekv_types::Stamp)> {
     let finder = cx.with(|replicas, env| replicas.finder(env, key)).ok_or_else(|| cx.elsewhere(key))?;
     let (view, key, up_to) = (cx.env(|env| env.store.view().clone()), key.clone(), finder.up_to);
-    let search = cx.read_index(&view, move |view: &View| finder.select(view, &key, selector));
-    Ok((cx.unless_stalled(search).await??, up_to))
+    Ok((cx.read_index(&view, move |view: &View| finder.select(view, &key, selector)).await?, up_to))
 }
 
 /// For a read that has just been confirmed. If it finds the version, `key` becomes that one's hidden key.

@@ -14,6 +14,9 @@ use oncekv_wire::{Op, Refusal, Reply};
 use rand::seq::IteratorRandom;
 use std::{pin::pin, time::Duration};
 
+/// A sound leader that has handed over is given this long to finish what it was asked before.
+const LAST_ANSWERS_WITHIN: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Who {
     Leader,
@@ -38,6 +41,17 @@ impl Lead {
     /// Whether this node, or the one on the way to it, is up, is neither overdue nor about to end, and still leads the key by the current route.
     pub fn stands(self, env: &Env, key: &Key) -> bool {
         env.routes.find(key).and_then(Self::of) == Some(self) && self.stays(env)
+    }
+
+    /// Whether another node leads the key now. On a stalled node the route comes late, as the new leader's word waits behind its entries.
+    fn is_deposed(self, replicas: &Replicas, env: &Env, key: &Key) -> bool {
+        let is_replaced = |route: &Route| match route.range.id == self.range {
+            true => route.term > self.term && route.leader != Some(self.node),
+            false => route.leader.is_some_and(|leader| leader != self.node),
+        };
+        let own = replicas.get(self.range).filter(|_| self.node == env.id).map(Replica::group);
+        env.routes.find(key).is_some_and(is_replaced)
+            || own.is_some_and(|own| own.term() > self.term && !own.is_leader())
     }
 
     fn stays(self, env: &Env) -> bool {
@@ -125,15 +139,12 @@ impl Router {
 
     /// It fails with `Lost` once the node is overdue, and no longer leads the key.
     async fn call_unless_gone(&self, key: &Key, node: NodeId, deadline: Moment, op: Op) -> Served<Reply> {
-        let is_gone = |env: &mut Env| {
-            let leader = env.routes.find(key).and_then(|route| route.leader);
-            if env.peers.is_quiet(node) && leader == Some(node) {
-                seek_leader(env, key);
-            }
-            env.peers.is_overdue(node) && leader != Some(node)
-        };
+        let has_led = self.cx.env(|env| env.routes.find(key).and_then(Lead::of)).filter(|lead| lead.node == node);
+        if let Some(lead) = has_led {
+            return self.ask_leader(key, lead, deadline, op).await;
+        }
         let gone = async {
-            while !self.cx.env(is_gone) {
+            while !self.cx.env(|env| env.peers.is_overdue(node)) {
                 self.cx.news().await;
             }
             Err(Fail::Lost)
@@ -141,7 +152,31 @@ impl Router {
         select(pin!(self.cx.call(node, op, deadline)), pin!(gone)).await.factor_first().0
     }
 
-    /// The same, with a call that is made anew for each try, once its leader is up.
+    /// One call to the key's leader. It seeks a successor while that one is in trouble, and fails with `Lost` once there is
+    /// any. The leader may have acted all the same.
+    pub async fn ask_leader(&self, key: &Key, lead: Lead, deadline: Moment, op: Op) -> Served<Reply> {
+        let (cx, began) = (&self.cx, self.cx.now());
+        let deposed = async {
+            cx.news().await;
+            while !cx.with(|replicas, env| lead.is_deposed(replicas, env, key)) {
+                cx.env(|env| {
+                    // One that has handed over for a stall says at first only that it is backlogged.
+                    let is_held_up = env.peers.vitals(lead.node).is_some_and(|it| it.stalled || it.backlogged);
+                    if env.peers.is_quiet(lead.node) || (is_held_up && env.now.moment - began >= crate::TICK) {
+                        seek_leader(env, key);
+                    }
+                });
+                cx.news().await;
+            }
+            if !cx.env(|env| env.peers.is_overdue(lead.node)) {
+                cx.sleep_exactly(LAST_ANSWERS_WITHIN).await;
+            }
+            Err(Fail::Lost)
+        };
+        select(pin!(cx.call(lead.node, op, deadline)), pin!(deposed)).await.factor_first().0
+    }
+
+    /// As [`Self::call`], with a call that is made anew for each try, once its leader is up.
     pub async fn call_leader(
         &self,
         key: &Key,
@@ -150,7 +185,7 @@ impl Router {
     ) -> Served<(NodeId, Reply)> {
         loop {
             let lead = self.find_leader(key, deadline).await?;
-            match self.call_unless_gone(key, lead.node, deadline + (ANSWER_WITHIN - FIND_WITHIN), op()?).await {
+            match self.ask_leader(key, lead, deadline + (ANSWER_WITHIN - FIND_WITHIN), op()?).await {
                 Err(Fail::Lost | Fail::Refused(Refusal::Elsewhere(_))) => {
                     self.await_other_route(key, lead, deadline).await?;
                 }

@@ -113,6 +113,10 @@ pub fn stall(cluster: &mut Cluster, node: usize) {
     cluster.machines[node].stalled_until = cluster.now + duration(cluster);
 }
 
+pub fn hang_reads(cluster: &mut Cluster, node: usize) {
+    cluster.machines[node].reads_hang_until = cluster.now + duration(cluster);
+}
+
 pub fn slow_disk(cluster: &mut Cluster, node: usize) {
     cluster.machines[node].disk_time = ms(5)..ms(400);
     later(cluster, move |cluster| cluster.machines[node].disk_time = cluster.shape.disk_time.clone());

@@ -36,6 +36,8 @@ pub struct Machine {
     pub loop_costs: LoopCosts,
     /// No job ends before then.
     pub stalled_until: Duration,
+    /// The same for the jobs that only read.
+    pub reads_hang_until: Duration,
     /// The next write or commit fails, and part of it is lost for good.
     pub fail_next_sync: bool,
     /// A sync is to fail, or its file system has been filled, so this process may end with an error.
@@ -156,6 +158,7 @@ impl Cluster {
             disk_busy_until: Duration::ZERO,
             loop_costs: LoopCosts::default(),
             stalled_until: Duration::ZERO,
+            reads_hang_until: Duration::ZERO,
             fail_next_sync: false,
             may_fail: false,
             fuse: None,

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 type Fault = fn(&mut Nemesis, &mut Cluster, usize);
 
 /// Each with its weight. A run uses a random part of them, so that rare pairs meet.
-const FAULTS: [(&str, u32, Fault); 27] = [
+const FAULTS: [(&str, u32, Fault); 28] = [
     ("fault: kill", 6, |_, cluster, node| crash(cluster, &[node], Cluster::kill)),
     ("fault: kill all", 1, |_, cluster, _| crash(cluster, &Vec::from_iter(cluster.nodes()), Cluster::kill)),
     ("fault: power cut", 4, |_, cluster, node| crash(cluster, &[node], Cluster::cut_power)),
@@ -27,6 +27,7 @@ const FAULTS: [(&str, u32, Fault); 27] = [
     ("fault: bad links", 4, |_, cluster, node| faults::degrade_links(cluster, node)),
     ("fault: broken connections", 2, |_, cluster, node| faults::break_connections(cluster, node)),
     ("fault: stalled disk", 3, |_, cluster, node| faults::stall(cluster, node)),
+    ("fault: hung reads", 2, |_, cluster, node| faults::hang_reads(cluster, node)),
     ("fault: slow disk", 2, |_, cluster, node| faults::slow_disk(cluster, node)),
     ("fault: slow node", 2, |_, cluster, node| faults::slow_node(cluster, node)),
     ("fault: full file system", 2, |_, cluster, node| faults::fill(cluster, node)),
@@ -368,7 +369,7 @@ impl Cluster {
         for node in self.nodes() {
             let machine = &mut self.machines[node];
             (machine.stalled_until, machine.disk_time) = (Duration::ZERO, self.shape.disk_time.clone());
-            (machine.fail_next_sync, machine.fuse) = (false, None);
+            (machine.reads_hang_until, machine.fail_next_sync, machine.fuse) = (Duration::ZERO, false, None);
             machine.restore_room();
             machine.cap_disk(None);
             machine.loop_costs = Default::default();

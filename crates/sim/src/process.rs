@@ -302,7 +302,10 @@ impl Cluster {
     }
 
     pub(crate) fn perform(&mut self, life: Life, id: JobId, began: Duration) {
-        let stalled_until = self.machines[life.node].stalled_until;
+        let job = self.process(life).and_then(|process| process.jobs.get(&id));
+        let reads = matches!(job, Some(Job::Read(_) | Job::Warm(_) | Job::Work(_)));
+        let machine = &self.machines[life.node];
+        let stalled_until = machine.stalled_until.max(if reads { machine.reads_hang_until } else { Duration::ZERO });
         if stalled_until > self.now {
             // The stall may be called off.
             let at = stalled_until.min(self.now + secs(1)) + self.dice.spread(self.shape.disk_time.clone());

@@ -39,6 +39,8 @@ pub enum Task {
     Checkup,
     /// Checks one drive.
     Probe,
+    /// Only shows whether the flash still reads.
+    TrialRead,
     /// Merges an index that is short of room.
     Squeeze,
     /// The stages of mending an index that has lost rows.
@@ -229,6 +231,10 @@ impl Jobs {
 
     pub fn oldest(&self) -> Option<JobId> {
         self.running.keys().next().copied()
+    }
+
+    pub fn oldest_of(&self, wanted: Task) -> Option<JobId> {
+        self.running.iter().find(|(_, (task, ..))| *task == wanted).map(|(&job, _)| job)
     }
 
     pub fn is_running(&self, job: JobId) -> bool {

@@ -2,9 +2,11 @@
 //!
 //! A *probe* writes a [mark](crate::log::mark), and has each drive that is up checked. One runs at a time, and answers all
 //! who had asked before it began.
+//!
+//! The store can't see the index's own reads. So while work on the index is overdue, it tries a read of its own.
 
 use crate::{
-    disk::{DriveJob, Job, MountId},
+    disk::{DriveJob, Job, JobId, MountId},
     jobs::{Jobs, Task},
     log::mark::Mark,
 };
@@ -15,6 +17,8 @@ use std::time::Duration;
 const EVERY: Duration = Duration::from_millis(100);
 /// Placement waits half as long again for the node's answer.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// A long job alone proves nothing, since it may only have much to do.
+const LONG_WORK: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Probes {
@@ -24,6 +28,8 @@ pub struct Probes {
     wanted: Option<Moment>,
     drives_left: usize,
     next_at: Moment,
+    /// The oldest work on the index, and when to try a read for it.
+    work: Option<(JobId, Moment)>,
 }
 
 impl Probes {
@@ -39,6 +45,15 @@ impl Probes {
 
     pub fn is_overdue(&self, now: Moment) -> bool {
         self.running.or(self.wanted).is_some_and(|asked_at| now - asked_at >= OVERDUE_AFTER)
+    }
+
+    pub fn tick(&mut self, now: Moment, mark: &Mark, jobs: &mut Jobs) {
+        let oldest = jobs.oldest_of(Task::Work);
+        self.work.take_if(|&mut (job, _)| Some(job) != oldest);
+        if self.work.take_if(|&mut (_, due_at)| now >= due_at).is_some() && jobs.oldest_of(Task::TrialRead).is_none() {
+            mark.read().into_iter().for_each(|read| _ = jobs.start(read, Task::TrialRead));
+        }
+        self.work = self.work.or(oldest.map(|job| (job, now + LONG_WORK)));
     }
 
     pub fn flush(&mut self, now: Moment, mark: &mut Mark, mounts: impl Iterator<Item = MountId>, jobs: &mut Jobs) {

@@ -126,7 +126,7 @@ async fn was_dropped(cx: &Cx, router: &Router, name: &str) -> Served<bool> {
     }
     let (key, op) = (node_key(name), Op::Client(Request::Routes(Span::system())));
     let leader = router.find_leader(&key, cx.now() + FIND_WITHIN).await?;
-    Ok(matches!(response(cx.call(leader.node, op, cx.now() + FIND_WITHIN).await?)?,
+    Ok(matches!(response(router.ask_leader(&key, leader, cx.now() + FIND_WITHIN, op).await?)?,
         Response::Routes { routes, .. } if routes.first().is_some_and(|route| era(route.range.generation) == 0)))
 }
 

@@ -60,6 +60,7 @@ use std::{collections::BTreeSet, sync::Arc};
 pub use store::{Custody, StoreHandle};
 use time_of_day::TimeOfDay;
 use uptime::Uptime;
+pub use waiters::Late;
 use waiters::Waiters;
 use waits::Waits;
 
@@ -301,6 +302,11 @@ impl Env {
         if let Some(record) = self.heard_progress.log(store, self.now.moment) {
             self.peers.progress.pass_over(record);
         }
+    }
+
+    /// Whether this node's disk has stalled, and there is a peer to turn to.
+    pub fn turns_to_peers(&self) -> bool {
+        self.peers.own().stalled && self.peers.iter().any(|(node, _)| self.peers.is_able(node))
     }
 
     pub fn unique(&mut self) -> Unique {

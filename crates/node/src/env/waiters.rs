@@ -6,7 +6,21 @@ use oncekv_storage::disk::{JobId, Work};
 use oncekv_types::{Moment, NodeId, Unique, Value};
 use oncekv_wire::{Refusal, Reply};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
+
+/// A disk that has stalled for writes may still read.
+const TIME_FOR_A_READ: Duration = Duration::from_millis(200);
+
+type Values = Vec<Option<Value>>;
+
+/// A read that a stall has held up. It tells if the disk ends that after all.
+pub struct Late(pub Receiver<Result<Values, Late>>);
+
+struct Job {
+    /// When a read began, until it is late.
+    read_since: Option<Moment>,
+    values: Sender<Result<Values, Late>>,
+}
 
 struct Call {
     node: NodeId,
@@ -22,7 +36,7 @@ pub struct Waiters {
     ticks: Vec<Sender<()>>,
     timers: BTreeMap<Moment, Vec<Sender<()>>>,
     news: Vec<Sender<()>>,
-    jobs: BTreeMap<JobId, Sender<Vec<Option<Value>>>>,
+    jobs: BTreeMap<JobId, Job>,
     computing: FxHashMap<WorkId, Sender<()>>,
     last_work: WorkId,
     effects: Vec<Effect>,
@@ -95,14 +109,28 @@ impl Waiters {
         self.calls.retain(|_, call| call.node != node);
     }
 
-    pub fn job(&mut self, job: JobId) -> Receiver<Vec<Option<Value>>> {
-        channel(|sender| _ = self.jobs.insert(job, sender))
+    pub fn job(&mut self, job: JobId, read_since: Option<Moment>) -> Receiver<Result<Values, Late>> {
+        channel(|values| _ = self.jobs.insert(job, Job { read_since, values }))
     }
 
-    pub fn on_job(&mut self, job: JobId, values: Vec<Option<Value>>) {
+    pub fn on_job(&mut self, job: JobId, values: Values) {
         if let Some(waiter) = self.jobs.remove(&job) {
-            waiter.send(values).ok();
+            waiter.values.send(Ok(values)).ok();
         }
+    }
+
+    /// Call each tick of a stall.
+    pub fn end_late_reads(&mut self, now: Moment) {
+        for job in self.jobs.values_mut() {
+            if job.read_since.take_if(|since| now - *since >= TIME_FOR_A_READ).is_some() {
+                let (later, late) = oneshot::channel();
+                std::mem::replace(&mut job.values, later).send(Err(Late(late))).ok();
+            }
+        }
+    }
+
+    pub fn is_late(&self, read: JobId) -> bool {
+        self.jobs.get(&read).is_some_and(|job| job.read_since.is_none())
     }
 
     pub fn compute(&mut self, work: Work) -> Receiver<()> {

@@ -41,9 +41,8 @@ pub async fn drop_bases(
     let wants_all = is_covered || unmarked.is_some();
     let (view, limits) =
         cx.env(|env| (env.store.view().clone(), (50 * env.settings.step_keys, 4 * env.settings.message_bytes)));
-    let Listed { bases, left, next } = cx
-        .unless_stalled(cx.read_index(&view, move |view| list(view, span, has_histories, wants_all, limits)))
-        .await??;
+    let Listed { bases, left, next } =
+        cx.read_index(&view, move |view| list(view, span, has_histories, wants_all, limits)).await?;
     drop(view);
     let unstaged = bases.iter().filter(|(key, _)| !key.is_staged());
     let drops = unstaged.map(|(key, base)| Rebase { cx, repair, leader, key }.drop_base(*base));

@@ -22,7 +22,7 @@ pub async fn trim(cx: &Cx, bound: Key) -> Served<Bound> {
     let within = span.clone();
     let first =
         move |view: &View| view.items(&within).find(|row| !matches!(row, Ok((key, _)) if key.is_staged())).transpose();
-    let Some((first, _)) = cx.unless_stalled(cx.read_index(&view, first)).await?? else { return Ok(Bound::Empty) };
+    let Some((first, _)) = cx.read_index(&view, first).await? else { return Ok(Bound::Empty) };
     if first.raw().starts_with(bound.raw()) {
         return Ok(Bound::InUse);
     }

@@ -20,7 +20,7 @@ pub async fn drop_names(cx: &Cx, span: Span) -> Served<Key> {
     let (start, (view, most_receipts)) =
         (span.start.clone(), cx.env(|env| (env.store.view().clone(), 50 * env.settings.step_keys)));
     let limits = (most_receipts, ENTRY_BYTES.min(cx.env(|env| env.least_step_bytes()) as usize));
-    let (names, next) = cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, limits))).await??;
+    let (names, next) = cx.read_index(&view, move |view| list(view, span, limits)).await?;
     drop(view);
     if names.is_empty() {
         return Ok(next);

@@ -82,7 +82,7 @@ pub async fn erase_moves(cx: &Cx, router: &Router, mut moved: Vec<MoveName>) -> 
         let stamped = |key: Key| Ok(tombstones::get(view, &key)?.map(|tombstone| (key, tombstone.stamp)));
         Result::Ok((names.map(stamped).filter_map(Result::transpose).collect::<Result<Vec<_>>>()?, records))
     };
-    let (due, records) = cx.unless_stalled(cx.read_index(&view, look_up)).await??;
+    let (due, records) = cx.read_index(&view, look_up).await?;
     drop(view);
     erase_listed_tombstones(cx, &start, due, folder).await?;
     while !rest.is_empty() {

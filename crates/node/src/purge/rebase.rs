@@ -87,7 +87,7 @@ impl Rebase<'_> {
         })?;
         let (view, own) = (cx.env(|env| env.store.view().clone()), key.clone());
         let look = move |view: &View| versions(view, &own, view.item(&own)?, has_histories);
-        Ok(cx.unless_stalled(cx.read_index(&view, look)).await??)
+        cx.read_index(&view, look).await
     }
 
     /// A delta is made only on a base that every member has.

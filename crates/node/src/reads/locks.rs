@@ -76,7 +76,7 @@ pub async fn within_all(
         let rows = spans.iter().flat_map(|span| intents::within(view, span));
         rows.filter(|row| row.as_ref().map_or(true, |(_, intent)| is_wanted(intent))).collect::<Result<_, _>>()
     };
-    Ok(cx.unless_stalled(cx.read_index(&view, list)).await??)
+    cx.read_index(&view, list).await
 }
 
 /// Waits until the batches that now have rows in the span have none there.

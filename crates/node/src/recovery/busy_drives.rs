@@ -4,8 +4,11 @@
 //! trip costs far less than a seek. A peer whose own drive is about as busy declines, so no read is made twice for that.
 
 use super::ValueRepair;
-use crate::task::{Served, survive};
-use futures_util::future::{Either, select};
+use crate::{
+    env::Late,
+    task::{Served, survive},
+};
+use futures_util::{FutureExt, future::select};
 use oncekv_storage::{Located, Reading};
 use oncekv_types::Value;
 use oncekv_wire::{Op, Reply};
@@ -43,20 +46,21 @@ impl ValueRepair {
     }
 
     /// For a read that has just begun. While it takes far too long, as on a drive that hangs or is dying, peers are asked too.
-    pub(super) async fn read_hedged(&self, reading: Reading, wanted: &[Located]) -> Served<Vec<Option<Value>>> {
+    pub(super) async fn read_hedged(
+        &self,
+        reading: Reading,
+        wanted: &[Located],
+    ) -> Served<Result<Vec<Option<Value>>, Late>> {
         let ahead = self.cx.env(|env| env.store.reads_ahead_of(wanted)).unwrap_or(0);
         let from_peers = async {
             loop {
                 self.cx.sleep(patience(ahead as usize + wanted.len())).await;
                 let waiting = self.cx.env(|env| env.store.reads_ahead_of(wanted)).unwrap_or(0);
                 if let Some(values) = self.fetch_unless_busy(wanted, waiting.div_ceil(2)).await? {
-                    return Ok(values);
+                    return Ok(Ok(values));
                 }
             }
         };
-        match select(pin!(self.cx.values(reading)), pin!(from_peers)).await {
-            Either::Left((values, _)) => Ok(values),
-            Either::Right((values, _)) => values,
-        }
+        select(pin!(self.cx.values_unless_late(reading).map(Ok)), pin!(from_peers)).await.factor_first().0
     }
 }

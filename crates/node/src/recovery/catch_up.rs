@@ -189,12 +189,12 @@ impl CatchUp {
         let limit = self.cx.env(|env| 4 * env.settings.step_keys);
         while !span.is_empty() {
             let view = self.cx.env(|env| env.store.view().clone());
-            let step = move |view: &View| (compare(view, &mut span, &mut items, limit), span, items);
+            let step = move |view: &View| compare(view, &mut span, &mut items, limit).map(|found| (found, span, items));
             let differences;
-            (differences, span, items) = self.cx.read_index(&view, step).await;
+            (differences, span, items) = self.cx.read_index(&view, step).await?;
             // What follows may wait for a merge, whose replaced tables this would keep.
             drop(view);
-            self.adopt(copy, differences?, Some(&span.start).filter(|next| *next < end)).await?;
+            self.adopt(copy, differences, Some(&span.start).filter(|next| *next < end)).await?;
         }
         Ok(())
     }

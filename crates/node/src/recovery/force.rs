@@ -388,7 +388,7 @@ pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
     let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
     let parts = cx.with(|replicas, _| replicas::suspects::intact_parts(replicas, &view, &span))?;
     let list = move |view: &View| page_of_items(view.items(&span), limit, |record| Some(&record.item));
-    let (records, next) = cx.unless_stalled(cx.read_index(&view, list)).await??;
+    let (records, next) = cx.read_index(&view, list).await?;
     let (unreadable, intact): (Vec<_>, Vec<_>) = records.into_iter().partition(|(_, record)| record.needs_repair());
     let unreadable = unreadable.into_iter().map(|(key, record)| (key, record.item, record.as_of)).collect();
     let (items, as_of) = intact.into_iter().map(|(key, record)| ((key, record.item), record.as_of)).unzip();

@@ -1,6 +1,6 @@
 //! Lets the versions of one key share their blobs here too, so that a base is fetched and stored once.
 
-use crate::{cx::Cx, replicas::history};
+use crate::{cx::Cx, replicas::history, task::Served};
 use oncekv_storage::{Located, Result, View};
 use oncekv_types::{Key, Version};
 use std::{
@@ -11,7 +11,7 @@ use std::{
 const SHARED_IN_A_TURN: usize = 128;
 
 /// Gives each of these the blob from another version of its key, if one has it. Returns those that have to be fetched.
-pub(super) async fn share(cx: &Cx, wanted: Vec<Located>) -> Result<Vec<Located>> {
+pub(super) async fn share(cx: &Cx, wanted: Vec<Located>) -> Served<Vec<Located>> {
     if wanted.is_empty() {
         return Ok(wanted);
     }
@@ -58,7 +58,7 @@ fn lenders(view: &View, sought: BTreeMap<Key, BTreeSet<Version>>) -> Result<BTre
 }
 
 /// Returns those to fetch now, and those that can share their blobs afterwards.
-pub(super) async fn sift(cx: &Cx, wanted: Vec<Located>) -> Result<(Vec<Located>, Vec<Located>)> {
+pub(super) async fn sift(cx: &Cx, wanted: Vec<Located>) -> Served<(Vec<Located>, Vec<Located>)> {
     if !wanted.iter().any(|blob| blob.key.is_in_history()) {
         return Ok((wanted, Vec::new()));
     }

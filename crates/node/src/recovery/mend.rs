@@ -68,7 +68,7 @@ impl ValueRepair {
     async fn repair_ranges(&self, round: &Shared<Round>) -> Served<()> {
         while let Some(mut rest) = self.cx.with(|replicas, env| round.with(|it| it.take_range(replicas, env)))? {
             while let Some(wanted) = self.cx.with(|replicas, env| next_to_repair(replicas, env, &mut rest))? {
-                let (mut wanted, _for_next_round) = kin::sift(&self.cx, wanted).await?;
+                let (mut wanted, _for_next_round) = survive(kin::sift(&self.cx, wanted).await)?.unwrap_or_default();
                 if !wanted.is_empty() {
                     let chunk = self.next_chunk(&mut wanted);
                     rest.start = wanted.first().map_or(rest.start, |next| next.key.clone());

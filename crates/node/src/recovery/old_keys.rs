@@ -3,7 +3,12 @@
 //! Its peers ask under the new keys, and it may have the last intact copy under an old one. Nothing on its disk tells of the
 //! move, so it has to walk its keys.
 
-use crate::{cx::Cx, env::Env, replicas::Replicas, task::Shared};
+use crate::{
+    cx::Cx,
+    env::Env,
+    replicas::Replicas,
+    task::{Served, Shared},
+};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, View};
 use oncekv_types::{Key, Moment, Span, Stamp, Version};
@@ -35,7 +40,7 @@ impl OldKeys {
     }
 
     /// Looks for those of one range's blobs that it has not looked for lately. A replica that follows a leader will hear of the move itself.
-    pub(super) async fn search_near(&self, cx: &Cx, key: &Key, mut names: BTreeSet<Version>) -> Result<()> {
+    pub(super) async fn search_near(&self, cx: &Cx, key: &Key, mut names: BTreeSet<Version>) -> Served<()> {
         self.searched.with(|searched| names.retain(|name| !searched.contains_key(name)));
         let span = cx.with(|replicas, env| {
             let own = replicas.owner(key);
@@ -53,7 +58,7 @@ impl OldKeys {
     }
 
     /// Whether any of these is intact under a key of the span. If so, it is lent from then on.
-    pub async fn has_any(&self, cx: &Cx, span: &Span, names: BTreeSet<Version>) -> Result<bool> {
+    pub async fn has_any(&self, cx: &Cx, span: &Span, names: BTreeSet<Version>) -> Served<bool> {
         let has_any = || names.iter().any(|&name| self.key_of(name).is_some_and(|key| span.contains(&key)));
         if !has_any() {
             self.search(cx, span.clone(), names.clone()).await?;
@@ -61,7 +66,7 @@ impl OldKeys {
         Ok(has_any())
     }
 
-    async fn search(&self, cx: &Cx, mut span: Span, names: BTreeSet<Version>) -> Result<()> {
+    async fn search(&self, cx: &Cx, mut span: Span, names: BTreeSet<Version>) -> Served<()> {
         let (names, mut found) = (Arc::new(names), BTreeMap::new());
         while !span.is_empty() && found.len() < names.len() {
             let (view, names) = (cx.env(|env| env.store.view().clone()), names.clone());

@@ -9,11 +9,12 @@ use super::{
 };
 use crate::{
     cx::Cx,
-    env::Env,
+    env::{Env, Late},
     memory::{Line, Memory, Need},
     replicas::{Replica, Replicas, intents},
-    task::{Fail, Served, Shared, survive},
+    task::{ANSWER_WITHIN, Fail, Served, Shared, survive},
 };
+use futures_util::future::{Either, select};
 use oncekv_replication::Surroundings;
 use oncekv_service::Response;
 use oncekv_storage::{DrivePolicy, Duty, Located, Result, Room, Store};
@@ -22,6 +23,7 @@ use oncekv_wire::{Op, Reply};
 use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -119,7 +121,7 @@ impl ValueRepair {
 
     /// Serves [`Op::Fetch`] and [`Op::FetchUnlessBusy`].
     pub async fn lend(&self, caller: NodeId, wanted: Vec<(Key, Version)>, most_ahead: u32) -> Served<Reply> {
-        self.cx.unless_stalled(self.cx.warm(wanted.iter().map(|(key, _)| key))).await??;
+        self.cx.warm(wanted.iter().map(|(key, _)| key)).await?;
         let look = || {
             self.cx.with(|replicas, env| {
                 let found = wanted.iter().map(|(key, version)| self.locate(replicas, &env.store, key, *version));
@@ -129,9 +131,7 @@ impl ValueRepair {
         let mut found = look()?;
         if let Some(first_gap) = found.iter().position(Option::is_none) {
             let names = wanted.iter().zip(found).filter(|(_, found)| found.is_none()).map(|((_, name), _)| *name);
-            self.cx
-                .unless_stalled(self.old_keys.search_near(&self.cx, &wanted[first_gap].0, names.collect()))
-                .await??;
+            self.old_keys.search_near(&self.cx, &wanted[first_gap].0, names.collect()).await?;
             found = look()?;
         }
         if self.cx.env(|env| env.store.reads_ahead_of(found.iter().flatten())) > Some(most_ahead) {
@@ -148,7 +148,7 @@ impl ValueRepair {
             }
         };
         let reading = self.cx.env(|env| env.store.read(found.iter().flatten().cloned().collect()));
-        let mut read = self.cx.unless_stalled(self.cx.values(reading)).await?.into_iter();
+        let mut read = self.cx.values(reading).await?.into_iter();
         let values = Vec::from_iter(found.iter().map(|blob| blob.as_ref().and_then(|_| read.next().flatten())));
         // One that has just proved damaged is marked now, so the next answer says that it lacks that.
         let may_return = |blob: &Located| {
@@ -179,20 +179,50 @@ impl ValueRepair {
 
     /// Values of one range, from this disk or else from its other members. They must have been located just now.
     ///
-    /// A gap means that no replica within reach has the value. If one is only too busy, it refuses instead.
+    /// A gap means that no replica within reach has the value. If one is only too busy, or this disk has stalled, it fails instead.
     pub async fn read_or_fetch(&self, wanted: Vec<Located>) -> Served<Vec<Option<Value>>> {
         let reading = self.cx.env(|env| env.store.read(wanted.clone()));
-        let mut values = match wanted.iter().any(Located::is_on_drive) {
+        let read = match wanted.iter().any(Located::is_on_drive) {
             true => Box::pin(self.read_hedged(reading, &wanted)).await?,
-            false => self.cx.values(reading).await,
+            false => self.cx.values_unless_late(reading).await,
         };
+        match read {
+            Ok(values) if values.iter().all(Option::is_some) => Ok(values),
+            Ok(values) => Box::pin(self.fill_gaps(&wanted, values)).await,
+            Err(late) => Box::pin(self.outrun(late, &wanted)).await,
+        }
+    }
+
+    /// The peers' disks may be no better, so this one still has as long as a request does.
+    async fn outrun(&self, Late(read): Late, wanted: &[Located]) -> Served<Vec<Option<Value>>> {
+        let from_peers = async {
+            let mut values = vec![None; wanted.len()];
+            for node in self.lenders(&wanted[0].key) {
+                if self.cx.env(|env| env.peers.is_able(node)) {
+                    survive(self.fetch(node, wanted, &mut values).await)?;
+                }
+                if values.iter().all(Option::is_some) {
+                    return Ok(values);
+                }
+            }
+            self.cx.sleep(ANSWER_WITHIN).await;
+            Err(Fail::Lost)
+        };
+        match select(read, pin!(from_peers)).await {
+            Either::Left((Ok(Ok(values)), _)) => self.fill_gaps(wanted, values).await,
+            Either::Left(_) => Err(Fail::Lost),
+            Either::Right((values, _)) => values,
+        }
+    }
+
+    async fn fill_gaps(&self, wanted: &[Located], mut values: Vec<Option<Value>>) -> Served<Vec<Option<Value>>> {
         let Some(first_gap) = values.iter().position(Option::is_none) else { return Ok(values) };
         let mut is_busy = false;
         for node in self.lenders_in_turn(&wanted[first_gap]) {
             // News of a restart ends the calls to that node, even those that its new process is answering.
             let (boot, mut asked) = (|| self.cx.env(|env| env.peers.vitals(node).map(|vitals| vitals.boot)), None);
             while values.iter().any(Option::is_none) && boot().is_some_and(|boot| asked.replace(boot) != Some(boot)) {
-                let offer = survive(self.fetch(node, &wanted, &mut values).await)?.flatten();
+                let offer = survive(self.fetch(node, wanted, &mut values).await)?.flatten();
                 is_busy |= offer == Some(Offer::Perhaps) && !self.cx.env(|env| env.peers.lacks_drive(node));
             }
         }
@@ -229,7 +259,7 @@ impl ValueRepair {
         let mut found = Vec::new();
         while !wanted.is_empty() {
             let chunk = self.next_chunk(&mut wanted);
-            let values = self.cx.values(self.cx.env(|env| env.store.read_uncached(chunk.clone()))).await;
+            let values = self.cx.values(self.cx.env(|env| env.store.read_uncached(chunk.clone()))).await?;
             found.extend(chunk.iter().zip(&values).filter(|(_, value)| value.is_some()).map(|(blob, _)| blob.version));
             self.store(chunk, values).await?;
         }
@@ -342,9 +372,7 @@ impl ValueRepair {
             self.cx.tick().await;
         }
         let offered = Vec::from_iter(found.iter().map(|(key, version, _)| (key.clone(), *version)));
-        if let Some(job) = self.cx.env(|env| env.store.repair(found))? {
-            self.cx.job(job).await;
-        }
+        self.cx.repair(found).await?;
         for (key, version) in offered {
             let record = self.cx.env(|env| env.store.view().item(&key))?;
             if record.is_some_and(|record| record.locate_missing(&key).any(|blob| blob.version == version)) {

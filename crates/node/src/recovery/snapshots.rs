@@ -165,7 +165,7 @@ impl Snapshots {
                 })
             }
         };
-        Ok(self.cx.unless_stalled(self.cx.read_index(&view, list)).await??)
+        self.cx.read_index(&view, list).await
     }
 
     pub async fn list_rows(&self, id: Unique, kind: RowKind, from: Bytes, new_only: bool) -> Served<Reply> {
@@ -191,7 +191,7 @@ impl Snapshots {
                 None => page(rows::within(view, kind, &span, &from), limit),
             }
         };
-        let (rows, next) = self.cx.unless_stalled(self.cx.read_index(&view, list)).await??;
+        let (rows, next) = self.cx.read_index(&view, list).await?;
         if next.is_none() && RowKind::ALL.ends_with(&[kind]) {
             let expires = self.cx.now() + AFTERWARDS;
             let ended = self.open.with(|open| {

@@ -241,7 +241,10 @@ impl Cutter {
 
     async fn call(&self, node: NodeId, op: Op) -> oncekv_storage::Result<Option<Reply>> {
         let (began, is_one_trip) = (self.cx.now(), !matches!(op, Op::ConfirmPart(..)));
-        let reply = survive(self.cx.call(node, op, began + ROUND_AT_MOST).await)?;
+        let reply = match self.cx.env(|env| env.peers.is_overdue(env.first_hop(node))) {
+            true => None,
+            false => survive(self.cx.call_hastily(node, op, began + ROUND_AT_MOST).await)?,
+        };
         self.round_trips.with(|trips| match reply {
             Some(_) if is_one_trip => _ = trips.insert(node, self.cx.now() - began),
             Some(_) => {}

@@ -209,7 +209,7 @@ impl Parts {
         let intents = self.open.with(|open| open.peek_mut(&id).map(|part| std::mem::take(&mut part.intents)));
         if let Some(intents) = intents.filter(|intents| !intents.is_empty() && !committed.is_empty()) {
             let (view, decide) = (self.keep(id)?.0, move |view: &View| batches::decided(view, intents, &committed));
-            let decided = self.cx.unless_stalled(self.cx.read_index(&view, decide)).await??;
+            let decided = self.cx.read_index(&view, decide).await?;
             self.open.with(|open| open.peek_mut(&id).map(|part| part.decided = decided.into()));
         }
         Ok(Reply::Confirmed { writes_waited })
@@ -230,7 +230,7 @@ impl Parts {
         let (view, decided) = self.keep(id)?;
         let most_passed = MOST_PASSED_STEPS * self.cx.env(|env| env.settings.step_keys);
         let listing = move |view: &View| list(view, &decided, &scan, since.as_deref(), size, most_passed);
-        let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
+        let (mut entries, wanted, next) = self.cx.read_index(&view, listing).await?;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
         }

@@ -31,7 +31,7 @@ impl Parts {
         let spans = Vec::from_iter(selections.iter().map(|selection| selection.span.clone()));
         let (view, decided) = self.keep_covering(snapshot.part, &spans)?;
         let listing = move |view: &View| list(view, &decided, &selections);
-        let (entries, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
+        let (entries, next) = self.cx.read_index(&view, listing).await?;
         let cursor = next.map(|next| Cursor { node: snapshot.node, scan: snapshot.part, next });
         Ok(Page { entries, cursor, point: None })
     }
@@ -50,7 +50,7 @@ impl Parts {
             let record = |key| decided.get(key).cloned().map_or_else(|| view.item(key), Ok);
             wanted.iter().map(|it| Ok(record(&it.position)?.map(|record| (it.clone(), record)))).collect()
         };
-        let found = self.cx.unless_stalled(self.cx.read_index(&view, look_up)).await??;
+        let found = self.cx.read_index(&view, look_up).await?;
         let fits = |found: &Vec<(_, Record)>| {
             found.iter().map(|(_, record)| record.item.size_bytes()).sum::<u64>() <= room_bytes.into()
         };

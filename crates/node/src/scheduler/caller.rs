@@ -1,6 +1,7 @@
 //! Who waits for a write.
 
-use oncekv_types::{Moment, NodeId, Version};
+use crate::env::{Env, Taken};
+use oncekv_types::{ClusterTime, Moment, NodeId, Version};
 use std::{
     sync::{
         Arc, Mutex, MutexGuard,
@@ -51,6 +52,13 @@ impl Caller {
     /// Whether it has left, or has said that it would by now.
     pub fn is_gone(&self, now: Moment) -> bool {
         self.has_left() || self.deadline.is_some_and(|deadline| now >= deadline)
+    }
+
+    /// For a change that is about to go to a leader. It has the deadline, which is in the cluster's time so that the way there counts.
+    pub fn expiry(&self, env: &Env, taken: Taken) -> Option<ClusterTime> {
+        let latest = env.clock.expiry_of(taken)?;
+        let in_cluster_time = |at: Moment| ClusterTime(env.clock.time().0 + (at - env.now.moment).as_millis() as u64);
+        Some(self.deadline.map_or(latest, |at| latest.min(in_cluster_time(at))))
     }
 
     fn forwarded(&self) -> MutexGuard<'_, Option<(NodeId, Version)>> {

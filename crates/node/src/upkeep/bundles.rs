@@ -19,7 +19,7 @@ const FLAGS_IN_AN_ENTRY: usize = 1000;
 pub async fn list_dirty(cx: &Cx, from: Vec<u8>) -> Served<DirtyBundles> {
     let view = cx.env(|env| env.store.view().clone());
     let list = move |view: &View| page(rows::within(view, RowKind::DirtyBundle, &Span::all(), &from), PAGE_FLAGS);
-    let (listed, next) = cx.unless_stalled(cx.read_index(&view, list)).await??;
+    let (listed, next) = cx.read_index(&view, list).await?;
     cx.with(|replicas, env| {
         let mut flags = Vec::new();
         for (name, row) in listed {

@@ -118,7 +118,7 @@ async fn has_traces(cx: &Cx, Move { from, stamp, .. }: Move) -> Served<bool> {
             }
         })
     };
-    Ok(cx.read_index(&cx.env(|env| env.store.view().clone()), look).await?)
+    cx.read_index(&cx.env(|env| env.store.view().clone()), look).await
 }
 
 /// Within a range that is led here.
@@ -203,5 +203,5 @@ pub async fn list(
         }
         Result::Ok((wanted, MoveName { from: end, to: Key::default() }))
     };
-    Ok(cx.unless_stalled(cx.read_index(&view, step)).await??)
+    cx.read_index(&view, step).await
 }

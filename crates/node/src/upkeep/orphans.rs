@@ -45,18 +45,25 @@ impl Orphans {
     pub async fn drop_forever(self: Arc<Self>) -> Served<()> {
         loop {
             self.cx.sleep(EVERY).await;
-            self.drop_moved_spares().await?;
-            let mut from = if self.suspected.with(std::mem::take) { Key::default() } else { Key::END };
-            while from < Key::END {
-                match self.cx.with(|replicas, env| self.next(replicas, env, &mut from))? {
-                    Some((span, range)) if self.are_values_confirmed(&span, &range).await? => {
-                        self.drop_span(&span, &range).await?
-                    }
-                    Some(_) => self.suspect(),
-                    None => self.cx.tick().await,
-                }
+            survive(self.drop_moved_spares().await)?;
+            if self.suspected.with(std::mem::take) && survive(self.drop_all().await)?.is_none() {
+                self.suspect();
             }
         }
+    }
+
+    async fn drop_all(&self) -> Served<()> {
+        let mut from = Key::default();
+        while from < Key::END {
+            match self.cx.with(|replicas, env| self.next(replicas, env, &mut from))? {
+                Some((span, range)) if self.are_values_confirmed(&span, &range).await? => {
+                    self.drop_span(&span, &range).await?
+                }
+                Some(_) => self.suspect(),
+                None => self.cx.tick().await,
+            }
+        }
+        Ok(())
     }
 
     /// For the ranges here that have had moves. A spare's value may now belong to a range that this node is no member of.
@@ -122,7 +129,7 @@ impl Orphans {
         Ok(missing == 0 && !has_spare && !self.repair.old_keys.has_any(&self.cx, span, lacking).await?)
     }
 
-    async fn drop_span(&self, span: &Span, range: &Descriptor) -> Result<()> {
+    async fn drop_span(&self, span: &Span, range: &Descriptor) -> Served<()> {
         loop {
             let keys = self.cx.env(|env| env.settings.step_keys * if env.store.index_is_short() { 1 } else { 4 });
             while !self.cx.env(|env| env.store.allows_step(keys)) {
@@ -130,7 +137,9 @@ impl Orphans {
             }
             // Reading them off the loop first brings them into the index's cache.
             let (view, ahead) = (self.cx.env(|env| env.store.view().clone()), span.clone());
-            self.cx.read_index(&view, move |view: &View| view.items(&ahead).take(keys).count()).await;
+            self.cx
+                .read_index(&view, move |view: &View| view.items(&ahead).take(keys).try_for_each(|row| row.map(drop)))
+                .await?;
             drop(view);
             let more = self.cx.with(|replicas, env| {
                 let unchanged = env.routes.find(&span.start).is_some_and(|route| route.range == *range);

@@ -84,7 +84,7 @@ async fn walk<S: Send + 'static>(
     mut span: Span,
     mut state: S,
     visit: fn(&mut S, Key, &Item) -> ControlFlow<()>,
-) -> Result<S> {
+) -> Served<S> {
     while !span.is_empty() {
         let step = move |view: &View| {
             for (seen, row) in view.items(&span).enumerate() {

@@ -62,8 +62,7 @@ pub async fn erase_some_where(
     let (start, (view, step_keys)) =
         (span.start.clone(), cx.env(|env| (env.store.view().clone(), env.settings.step_keys)));
     let around = FolderDigest::around(&span);
-    let (due, next) =
-        cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, step_keys, is_due))).await??;
+    let (due, next) = cx.read_index(&view, move |view| list(view, span, step_keys, is_due)).await?;
     // What follows may wait for a merge, whose replaced tables this would keep.
     drop(view);
     // The purge of `ada/` takes the key `ada` by itself.

@@ -72,7 +72,7 @@ impl Editor {
         Self { cx, encoder, repair, memory }
     }
 
-    pub async fn open<'a>(&self, key: &'a Key) -> oncekv_storage::Result<Draft<'a>> {
+    pub async fn open<'a>(&self, key: &'a Key) -> Served<Draft<'a>> {
         let record = match self.cx.env(|env| env.store.record_to_replace(key)) {
             Some(record) => record?,
             None => {

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     cx::Cx,
     scheduler::Backlog,
-    task::{Fail, Served, Shared},
+    task::{Fail, Served, Shared, survive},
 };
 use bytes::Bytes;
 use futures_util::future::{Either, select};
@@ -301,7 +301,7 @@ impl Encoder {
         if let Some(record) = self.cx.env(|env| env.store.record_to_replace(key)) {
             return record;
         }
-        self.patiently(RECORD_PATIENCE, self.cx.warm([key])).await.transpose()?;
+        self.patiently(RECORD_PATIENCE, self.cx.warm([key])).await.map(survive).transpose()?;
         self.record_at_hand(key)
     }
 
@@ -377,13 +377,13 @@ impl Encoder {
         let values = self.patiently(read.patience, self.cx.values(reading)).await;
         self.state.with(|state| state.base_reads.end(read));
         let found = |blob| Found { blob, expanded: None, is_worth_expanding: false };
-        Ok(values.and_then(|mut values| values.pop()?).map(|blob| BaseBlob { found: found(blob), was_cached: false }))
+        Ok(values.and_then(|values| values.ok()?.pop()?).map(|blob| BaseBlob { found: found(blob), was_cached: false }))
     }
 
     /// For a put that can do without these blobs. `None` if any is damaged, or the disk is very slow to give them.
     pub async fn read_soon(&self, blobs: Vec<Located>) -> Option<Vec<Value>> {
         let reading = self.cx.env(|env| env.store.read(blobs));
-        self.patiently(FOLD_PATIENCE, self.cx.values(reading)).await?.into_iter().collect()
+        self.patiently(FOLD_PATIENCE, self.cx.values(reading)).await?.ok()?.into_iter().collect()
     }
 
     /// A follower can only guess, and its leader checks.

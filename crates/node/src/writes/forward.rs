@@ -73,7 +73,7 @@ impl Forwarder {
                 },
                 None => None,
             };
-            let expiry = self.cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable)?;
+            let expiry = self.cx.env(|env| waiter.caller.expiry(env, taken)).ok_or(Error::Unavailable)?;
             if waiter.caller.is_gone(self.cx.now()) {
                 return Err(Error::Overloaded(refused_by.map_or(Limit::Leader, |_| Limit::RangeChange)).into());
             }
@@ -113,6 +113,10 @@ impl Forwarder {
                     }
                 }
                 Err(Fail::Refused(Refusal::NeedsValue)) => {}
+                // It has expired at its caller's deadline.
+                Err(Fail::Refused(Refusal::Failed(Error::Unavailable))) if waiter.caller.is_gone(self.cx.now()) => {
+                    return Err(Error::Overloaded(Limit::Leader).into());
+                }
                 // The leader had no room to keep it waiting, so it waits here.
                 Err(Fail::Refused(Refusal::Failed(Error::Overloaded(Limit::Memory))))
                     if self.cx.now() < began + WAIT_AT_MOST => {}

@@ -119,7 +119,7 @@ impl Installs {
         })?;
         let stretch = self.first_stretch(part, seen.shape);
         let look = move |view: &View| find(view, stretch, (is_meant, installing), &limits);
-        Ok((seen, cx.unless_stalled(cx.read_index(&view, look)).await??))
+        Ok((seen, cx.read_index(&view, look).await?))
     }
 
     /// The beginning of the span, as far as one stamp holds for it.

@@ -19,9 +19,7 @@ use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_service::{Request, Response};
 use oncekv_storage::{Record, Result, Room, RowSize, Settings, View};
-use oncekv_types::{
-    ClusterTime, DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, RangeId, Span, Step, checksum,
-};
+use oncekv_types::{DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, RangeId, Span, Step, checksum};
 use oncekv_wire::{Op, Refusal};
 use std::{
     ops::ControlFlow::{self, Break, Continue},
@@ -46,12 +44,10 @@ pub async fn forward(
     let (start, deadline) = (delete.span.start.clone(), cx.now() + FIND_WITHIN);
     router.find_leader(&start, deadline).await?;
     let expiry = || {
-        let expiry = cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable)?;
+        let expiry = cx.env(|env| caller.expiry(env, taken)).ok_or(Error::Unavailable)?;
         if caller.is_gone(cx.now()) { Err(Error::Overloaded(Limit::Leader)) } else { Ok(expiry) }
     };
-    let latest = expiry()?;
-    let in_cluster_time = |at: Moment| cx.env(|env| env.clock.time().0 + (at - env.now.moment).as_millis() as u64);
-    delete.expiry = Some(caller.deadline.map_or(latest, |at| latest.min(ClusterTime(in_cluster_time(at)))));
+    delete.expiry = Some(expiry()?);
     // The node may be away between two tries, and the client may leave.
     let op = || {
         expiry()?;
@@ -148,7 +144,7 @@ async fn plan(cx: &Cx, delete: &DeleteSpan, limits: Limits) -> Served<ControlFlo
         let (step, found) = measure(view, part, keeps, &limits)?;
         Ok(Continue(Plan { deletion: SpanDeletion { step, found, idempotency_key, keep: None }, range, applied }))
     };
-    cx.unless_stalled(cx.read_index(&view, look)).await?
+    cx.read_index(&view, look).await
 }
 
 impl Plan {

@@ -93,7 +93,7 @@ impl Spread {
 
     /// Serves [`Op::CheckBases`]. A damaged one is marked for repair.
     pub async fn check(&self, key: &Key, bases: &[Version]) -> Served<()> {
-        self.cx.unless_stalled(self.cx.warm([key])).await??;
+        self.cx.warm([key]).await?;
         let locate = || {
             self.cx.with(|replicas, env| {
                 let locate = |&base| self.repair.locate(replicas, &env.store, key, base)?.ok_or(Fail::Lost);
@@ -104,7 +104,7 @@ impl Spread {
         let need = Need { line: Line::Checks, caller: self.cx.env(|env| env.id), bytes };
         let (_reservation, blobs) = (self.memory.take(need, false).await?, locate()?);
         let reading = self.cx.env(|env| env.store.read_uncached(blobs));
-        if self.cx.unless_stalled(self.cx.values(reading)).await?.iter().any(Option::is_none) {
+        if self.cx.values(reading).await?.iter().any(Option::is_none) {
             return Err(Fail::Lost);
         }
         let end = self.cx.with(|replicas, _| replicas.owner(key).map(|own| (own.range().id, own.group().last().index)));

@@ -139,7 +139,7 @@ impl Leader {
         let look = move |view: &View| {
             neighbours(view, &key, order, last).find(|row| !row.as_ref().is_ok_and(|it| !is_wanted(&it.1))).transpose()
         };
-        Ok(self.cx.unless_stalled(self.cx.read_index(&view, look)).await??)
+        self.cx.read_index(&view, look).await
     }
 
     fn is_held(&self, (_, record): &Lender) -> bool {
@@ -281,7 +281,7 @@ impl Leader {
             return Some(blob);
         }
         let located = record.locate_version(at, name).expect("it is one of the item's");
-        let blob = self.cx.values(self.cx.env(|env| env.store.read(vec![located]))).await.pop().flatten()?;
+        let blob = self.cx.values(self.cx.env(|env| env.store.read(vec![located]))).await.ok()?.pop().flatten()?;
         self.encoder.cache(name, blob.copied());
         Some(blob)
     }

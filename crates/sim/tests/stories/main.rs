@@ -49,6 +49,7 @@ mod slow_nodes;
 mod sole_voters;
 mod spans;
 mod staging;
+mod stalls;
 mod stand_ins;
 mod tombstones;
 mod torn_batches;

@@ -2,6 +2,8 @@
 //!
 //! Reads have a [virtual queue](super::virtual_queue) of their own. A large one goes to the disk once that is nearly
 //! empty, or once it has been first in line for [`LONGEST_TURN`].
+//!
+//! It sees every read begin and end, and so it also tells a disk that has stopped reading from one with a long queue.
 
 use super::{limits::Promptness, virtual_queue::VirtualQueue};
 use crate::disk::{Job, JobId, ReadJob, Region};
@@ -20,6 +22,13 @@ const SLOW_READ: Duration = Duration::from_millis(10);
 const NEARLY_EMPTY: Duration = Duration::from_millis(5);
 const LONGEST_TURN: Duration = Duration::from_millis(50);
 const SMALL_READS_COUNT_FOR: Duration = Duration::from_secs(2);
+/// A read that ends this soon shows that the disk has no queue, so older ones are not waiting for it.
+const PROMPT_READ: Duration = Duration::from_millis(250);
+/// A read is due once a slow disk would have ended it and those before it, but in time for a get to turn to a peer.
+const SLOW_BYTES_PER_S: f64 = 1e6;
+const DUE_AFTER: Duration = Duration::from_millis(700);
+const DUE_WITHIN: Duration = Duration::from_millis(1500);
+const SLOWEST_USUAL: Duration = Duration::from_secs(5);
 
 struct Running {
     since: Moment,
@@ -39,6 +48,9 @@ pub struct ReadLine {
     small_reads_until: Moment,
     /// When the first in line goes at the latest.
     turn_ends_at: Moment,
+    /// When a read last ended that the oldest may have been waiting for, and how long that took.
+    advanced_at: Moment,
+    last_took: Duration,
 }
 
 fn cost_bytes(regions: &[Region]) -> u64 {
@@ -97,8 +109,21 @@ impl ReadLine {
     pub fn on_done(&mut self, now: Moment, job: JobId) {
         if let Some(Running { since, bytes, load_bytes }) = self.running.remove(&job) {
             self.running_bytes -= bytes;
+            if self.running.values().next().is_none_or(|oldest| since <= oldest.since) || now - since > PROMPT_READ {
+                (self.advanced_at, self.last_took) = (now, now - since);
+            }
             self.queue.on_done(now, load_bytes, self.promptness.excess(now - since));
         }
+    }
+
+    /// Since when the oldest read has been due, with no progress in the queue before it.
+    pub fn waiting_since(&self) -> Option<Moment> {
+        let oldest = self.running.values().next()?;
+        let allowed = Duration::from_secs_f64(oldest.load_bytes as f64 / SLOW_BYTES_PER_S).clamp(DUE_AFTER, DUE_WITHIN);
+        // A disk that has only just ended a slow read may be as slow over the next.
+        let usual =
+            if oldest.since - self.advanced_at < DUE_AFTER { self.last_took.min(SLOWEST_USUAL) } else { allowed };
+        Some(self.advanced_at.max(oldest.since) + allowed.max(usual))
     }
 
     pub fn tick(&mut self, now: Moment) {

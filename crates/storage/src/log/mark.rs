@@ -86,6 +86,11 @@ impl Mark {
         self.demanded = self.written + usize::from(self.running.is_some()) + usize::from(self.has_file);
     }
 
+    /// A job that only tries whether the disk reads.
+    pub fn read(&self) -> Option<Job> {
+        self.has_file.then(|| Job::Read(Vec::from(blocks()).into()))
+    }
+
     pub fn owes_write(&self) -> bool {
         self.written < self.demanded
     }

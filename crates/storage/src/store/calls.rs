@@ -140,8 +140,8 @@ impl Store {
     }
 
     pub fn is_stalled(&self) -> bool {
-        let mut waits =
-            [self.log.waiting_since(), self.cleanup.blocked_since(), self.mark.probing_since()].into_iter().flatten();
+        let writes = [self.log.waiting_since(), self.cleanup.blocked_since(), self.mark.probing_since()];
+        let mut waits = writes.into_iter().chain([self.read_line.waiting_since()]).flatten();
         waits.any(|since| self.now - since > self.settings.stall_after) || self.takes_only_ballots()
     }
 
@@ -398,6 +398,11 @@ impl Store {
     /// For work that reads a snapshot of the index. It ends as [`crate::Finished::Worked`].
     pub fn start_work(&mut self, work: Work) -> JobId {
         self.jobs.start(Job::Work(work), Task::Work)
+    }
+
+    /// Of that which has yet to end.
+    pub fn oldest_work(&self) -> Option<JobId> {
+        self.jobs.oldest_of(Task::Work)
     }
 
     /// Drops memory that has so many pieces: off the loop, if that takes a while.

@@ -124,6 +124,7 @@ impl Store {
         let checkpointed = self.checkpoints.last().replay_from.batch;
         self.mark.tick(now, &self.log, checkpointed);
         self.mark.probe_if_due(now, &self.log, &self.jobs, self.settings.stall_after);
+        self.probes.tick(now, &self.mark, &mut self.jobs);
         if !self.index_awaits_merge() {
             self.unlisted.tick(&mut self.index)?;
         }
@@ -234,7 +235,7 @@ impl Store {
             }
             Task::Squeeze => self.finish_squeeze(done.into_result())?,
             Task::Filter => done.into_result().map(|()| self.index.on_filter())?,
-            Task::Drop => done.into_result()?,
+            Task::Drop | Task::TrialRead => done.into_result()?,
             Task::Mark => done.into_result().map(|()| self.mark.on_written())?,
             Task::Measure(segment) => {
                 if done.into_regions()?[0].is_ok() {

@@ -81,7 +81,7 @@ impl Agenda {
                 list(changed, &rules, today_unix_ms, step_keys)
             }
         };
-        let Listed { expiring, next } = cx.unless_stalled(cx.read_index(&view, read)).await??;
+        let Listed { expiring, next } = cx.read_index(&view, read).await?;
         expiring.into_iter().for_each(|entry| self.add(entry));
         self.seen = if next.is_none() { Some(began_at) } else { seen };
         self.pass = next.map(|next| (next, began_at));

@@ -40,7 +40,7 @@ impl Sweep {
         let seen = cx.with(|replicas, env| Some((env.store.view().clone(), replicas.get(range)?.delays())));
         let (view, delays) = seen.ok_or_else(|| cx.elsewhere(start))?;
         let read = move |view: &View| list(view, rest, (&its_rules, &delays), today_unix_ms, step_keys);
-        let (due, next) = cx.unless_stalled(cx.read_index(&view, read)).await??;
+        let (due, next) = cx.read_index(&view, read).await?;
         drop(view);
         let longest_bytes = due.iter().map(|key| key.raw().len()).max().unwrap_or(1);
         // The oldest go first, so that no marker goes before the versions behind it.

@@ -18,7 +18,7 @@ use crate::{
     writes::{Attempt, Leader},
 };
 use futures_channel::oneshot;
-use futures_util::future::{Either, join_all, select};
+use futures_util::future::{join_all, select};
 use oncekv_replication::{Action, BatchPhase, WriteCommand};
 use oncekv_types::{
     Batch, BatchId, BatchOutcome, Change, Error, Generation, Key, Limit, MAX_KEY_BYTES, Moment, Outcome, Span, Version,
@@ -205,21 +205,11 @@ impl Leader {
         let Proposer { holder, waiter: Waiter { caller, tenant, .. }, expiry, .. } = &this.proposer;
         let (holder, expiry, tenant, is_bulk) = (holder.clone(), *expiry, Some(tenant.0), caller.is_bulk);
         let prepare = Box::new(Prepare { range, term, holder, section, waits, expiry, tenant, is_bulk });
-        let deposed = async {
-            while self.cx.env(|env| env.routes.find(&key).is_none_or(|it| it.range.id != range || it.term <= term)) {
-                self.cx.news().await;
-            }
-        };
-        match select(
-            pin!(self.cx.call(node, Op::Prepare { callee, prepare }, this.deadline + WAIT_AT_MOST)),
-            pin!(deposed),
-        )
-        .await
-        {
-            Either::Left((Ok(Reply::Prepared(BatchOutcome::Applied(_))), _)) => Ok(()),
-            Either::Left((Ok(Reply::Prepared(outcome)), _)) => Err(Halt::Refused(outcome)),
-            Either::Left((Ok(Reply::Conflict), _)) => Err(Halt::Conflict),
-            Either::Left((Err(fail @ Fail::Refused(Refusal::Failed(_))), _)) => Err(fail.into()),
+        match self.router.ask_leader(&key, lead, this.deadline + WAIT_AT_MOST, Op::Prepare { callee, prepare }).await {
+            Ok(Reply::Prepared(BatchOutcome::Applied(_))) => Ok(()),
+            Ok(Reply::Prepared(outcome)) => Err(Halt::Refused(outcome)),
+            Ok(Reply::Conflict) => Err(Halt::Conflict),
+            Err(fail @ Fail::Refused(Refusal::Failed(_))) => Err(fail.into()),
             _ => Err(self.router.await_other_route(&key, lead, this.deadline).await.err().unwrap_or(Fail::Lost).into()),
         }
     }
