@@ -98,10 +98,11 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
                 history::Outcome::ConditionFailed { current: current.map(|version| version.to_string()) }
             }
             Outcome::IdempotencyMismatch => history::Outcome::IdempotencyMismatch,
-            Outcome::Unchanged if matches!(write.change, Change::Nothing | Change::Mirror(_)) => {
+            Outcome::Unchanged if write.change == Change::Nothing => history::Outcome::Refused,
+            // No reader sees a staged row.
+            Outcome::NotMirrored(_) | Outcome::Staged if matches!(write.change, Change::Stage(_)) => {
                 history::Outcome::Refused
             }
-            Outcome::NotMirrored(_) if matches!(write.change, Change::Mirror(_)) => history::Outcome::Refused,
             Outcome::Misfit(Misfit::Absent) => history::Outcome::NotFound,
             Outcome::Misfit(Misfit::OutOfRange) => history::Outcome::OutOfRange,
             Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::InPieces) if is_edit => {

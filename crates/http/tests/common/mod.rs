@@ -59,7 +59,7 @@ pub async fn serve(service: Arc<dyn Service>, gate: &Arc<Gate>, access: Access) 
 }
 
 pub async fn answer(mut socket: TcpStream) -> String {
-    let mut text = String::new();
-    socket.read_to_string(&mut text).await.unwrap();
-    text
+    let mut bytes = Vec::new();
+    socket.read_to_end(&mut bytes).await.unwrap();
+    String::from_utf8_lossy(&bytes).into()
 }
