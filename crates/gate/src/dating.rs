@@ -9,7 +9,7 @@
 
 use crate::{Gate, Urgency, samples::Samples};
 use oncekv_service::{Answer, Request, Service};
-use oncekv_types::{Arrival, Error, Moment, timeouts::LONGEST_PAUSE};
+use oncekv_types::{Arrival, Error, Moment, Space, timeouts::LONGEST_PAUSE};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::{
     io,
@@ -80,9 +80,13 @@ impl Service for Dated {
             arrival.deadline = deadline.map(|at| self.node.now() + at.saturating_duration_since(Instant::now()));
             (arrival.is_bulk, arrival.has_waited) = (is_bulk, has_waited);
         }
-        let departure = urgency
-            .filter(|_| matches!(request, Request::Write(_) | Request::Batch(_) | Request::DeleteSpan(_)))
-            .map(Urgency::departure);
+        let written = match &request {
+            Request::Write(write) => Some(&write.key),
+            Request::Batch(batch) => batch.operations.first().map(|operation| &operation.key),
+            Request::DeleteSpan(delete) => Some(&delete.span.start),
+            _ => None,
+        };
+        let departure = urgency.zip(written).map(|(urgency, key)| urgency.departure(key.is_in(Space::User)));
         match departure.transpose() {
             Ok(departure) => self.node.call_for(arrival, departure, request),
             Err(gone) => Box::pin(std::future::ready(Err(gone))),

@@ -55,17 +55,17 @@ impl Urgency {
         let _is_no_request = URGENCY.try_with(|urgency| urgency.borrow_mut().has_waited |= time >= LONG_WAIT);
     }
 
-    /// For a write that is made now. It fails if that is the request's first, and the caller has gone. Later ones finish or
-    /// undo what the first has begun.
-    pub(crate) fn departure(self) -> Result<Departure, Error> {
-        let now = Instant::now();
-        if !self.has_begun && self.link.gone_at().is_some_and(|at| at <= now) {
+    /// For a write that is made now. It fails if the caller has gone, unless it changes only a front end's own records and
+    /// follows another: those finish or undo what the first has begun.
+    pub(crate) fn departure(self, is_of_client_s_keys: bool) -> Result<Departure, Error> {
+        let (now, must_go_on) = (Instant::now(), self.has_begun && !is_of_client_s_keys);
+        if !must_go_on && self.link.gone_at().is_some_and(|at| at <= now) {
             return Err(Error::Unavailable);
         }
         let _is_no_request = URGENCY.try_with(|urgency| urgency.borrow_mut().has_begun = true);
         Ok(Box::pin(async move {
             self.left().await;
-            let gone_at = self.link.gone_at().filter(|_| !self.has_begun);
+            let gone_at = self.link.gone_at().filter(|_| !must_go_on);
             sleep_until(gone_at.map_or(now + GRACE, |at| at.min(now + GRACE))).await;
         }))
     }

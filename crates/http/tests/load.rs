@@ -7,7 +7,7 @@ use oncekv_access::{Access, Credentials, KeySpec, Role};
 use oncekv_gate::{Gate, Limits};
 use oncekv_service::{Answer, Request, Service};
 use oncekv_sim::Embedded;
-use oncekv_types::{Arrival, Departure, Space};
+use oncekv_types::{Arrival, Departure, Key, MAX_VALUE_BYTES, Space, Span};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     io::AsyncWriteExt,
@@ -39,6 +39,7 @@ impl Service for Spy {
 
 struct Server {
     address: SocketAddr,
+    store: Arc<Embedded>,
     writes: mpsc::UnboundedReceiver<(Arrival, Option<Departure>)>,
     admin: Credentials,
     bulk: Credentials,
@@ -48,8 +49,9 @@ impl Server {
     async fn start() -> Self {
         let (gate, (sender, writes)) =
             (Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()), mpsc::unbounded_channel());
+        let store = Embedded::new();
         let node = gate
-            .date_calls(Arc::new(Spy { node: Embedded::new(), writes: sender }), watch::channel(Default::default()).1);
+            .date_calls(Arc::new(Spy { node: store.clone(), writes: sender }), watch::channel(Default::default()).1);
         let admin = Credentials::generate();
         let access = Access::required(node.clone(), admin.clone());
         let spec = KeySpec {
@@ -60,7 +62,7 @@ impl Server {
             expires_in_seconds: None,
         };
         let (_, bulk) = access.create_key(&access.look_up(&admin.id).await.unwrap().1, spec).await.unwrap();
-        Self { address: common::serve(node, &gate, access).await, writes, admin, bulk }
+        Self { address: common::serve(node, &gate, access).await, store, writes, admin, bulk }
     }
 
     async fn send_batch(&self, body: &str) -> TcpStream {
@@ -105,21 +107,38 @@ async fn the_node_knows_how_long_a_caller_will_wait_and_when_it_leaves() {
     timeout(Duration::from_secs(8), departure).await.expect("its leaving went unnoticed");
 }
 
-#[tokio::test]
-async fn no_write_begins_whose_client_left_while_the_node_stood_still() {
+/// Its client sends the last byte of a put and leaves, while the node stands still.
+async fn abandon_a_put(size_bytes: usize) {
     use std::io::Write;
     let mut server = Server::start().await;
-    let (mut socket, token) = (std::net::TcpStream::connect(server.address).unwrap(), server.admin.expose_token());
+    let (mut socket, token) = (TcpStream::connect(server.address).await.unwrap(), server.admin.expose_token());
     let head = format!("PUT /v1/kv/k HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n");
-    socket.write_all(format!("{head}content-length: 1\r\n\r\nx").as_bytes()).unwrap();
+    let start = format!("{head}content-length: {size_bytes}\r\n\r\n{}", "x".repeat(size_bytes - 1));
+    socket.write_all(start.as_bytes()).await.unwrap();
+    while size_bytes > MAX_VALUE_BYTES
+        && server.store.keys(&Span::prefix(Key::new(Space::Internal, ""))).len() <= size_bytes >> 20
+    {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let mut socket = socket.into_std().unwrap();
+    socket.write_all(b"x").unwrap();
     socket.shutdown(std::net::Shutdown::Write).unwrap();
     // The node runs on this thread.
     std::thread::sleep(Duration::from_secs(1));
-    socket.set_nonblocking(true).unwrap();
     tokio::select! {
         _ = server.writes.recv() => panic!("it has begun"),
         answer = common::answer(TcpStream::from_std(socket).unwrap()) => assert!(answer.starts_with("HTTP/1.1 503")),
     }
+}
+
+#[tokio::test]
+async fn no_write_begins_whose_client_left_while_the_node_stood_still() {
+    abandon_a_put(1).await;
+}
+
+#[tokio::test]
+async fn nor_does_the_write_that_follows_a_large_value_s_pieces() {
+    abandon_a_put((20 << 20) + 1).await;
 }
 
 fn thousand_puts(attributes: usize) -> String {
