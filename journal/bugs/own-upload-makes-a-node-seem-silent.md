@@ -6,4 +6,8 @@
 
 **Cause.** A probe waits in the queue behind the client's own transfer, while the idle nodes answer at once. So `probe` in `client/src/watch.rs` marks the node as silent, and `until_gone` ends the transfer, though its bytes still move.
 
-**Open.** `cases/own-upload-makes-a-node-seem-silent.py` shows it.
+**Fix.** A probe alone ends a long transfer only once the node has been silent, and the upload has stood still, for 4 s. A node that its peers name as missing, or that has lost the lead, is still left at once.
+
+**Cost.** A download, or an upload of over 16 MiB, leaves a dead machine 4 s later.
+
+**Tests.** `a_node_whose_probes_wait_behind_an_upload_is_not_left`.

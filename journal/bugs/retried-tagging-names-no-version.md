@@ -6,4 +6,6 @@
 
 **Cause.** `set_tags` in `s3/src/tags.rs` gives `None` when it finds another attempt's receipt, which doesn't hold the id.
 
-**Open.** `cases/retried-tagging-names-no-version.py` shows it.
+**Fix.** The receipt keeps the id as its answer, also when the tags were the same and nothing was written.
+
+**Tests.** `a_retry_names_the_version_that_its_first_attempt_did`.

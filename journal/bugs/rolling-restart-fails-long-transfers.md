@@ -6,4 +6,8 @@
 
 **Cause.** A node gives its requests 10 s. `Download::next_bytes` in `client/src/read.rs` and `download_folder` in `cli/src/data/copy.rs` never go on elsewhere. `keep_trying` in `client/src/transport.rs` counts `timeout` from the first byte, so an upload that has moved for 10 s gets no second attempt.
 
-**Open.** `cases/rolling-restart-fails-long-transfers.py` shows it.
+**Fix.** A download goes on where it broke, with `Range` and `If-Match`, for as long as each try brings bytes. The first four long attempts at a large upload use up none of the timeout. `cp -r` begins again, up to four times, since it copies one point in time. It names any file from an earlier pass that the last did not write.
+
+A program's own scan still fails with `ScanBroken`, as its snapshot ends with its node.
+
+**Tests.** `a_broken_download_goes_on_with_the_same_value` and `a_large_upload_that_has_outlasted_the_timeout_gets_another_attempt`. `a_broken_download_leaves_the_old_file` now has the second try refused.

@@ -27,8 +27,8 @@ export interface Call {
   idempotencyKey?: string;
   /** How long the answer may rest before each of its parts. A proxy may hold its head back too. */
   waitMs?: number;
-  /** Each endpoint gets one attempt. */
-  isOneRound?: boolean;
+  /** Any answer from a node ends it, and so does a success from anything else. */
+  asksTime?: boolean;
   signal?: AbortSignal;
 }
 
@@ -46,6 +46,7 @@ const LONGEST_PAUSE_MS = 1000;
 const VERDICTS = ["not_found", "bad_edits", "bad_digest", "too_large"];
 /** Those that another attempt would get too. */
 const FINAL_STATUSES = [400, 401, 403, 404, 405, 409, 410, 413, 415, 416, 422, 428, 431];
+const MAKE_ANEW = "an endpoint now leads to another cluster, so if the sites have switched, make a new client";
 
 export class Transport {
   private readonly endpoints: string[];
@@ -53,6 +54,9 @@ export class Transport {
   /** The endpoint in use. A browser asks before its first request to each URL, so it pays to stay with one. */
   private current: number;
   private cluster?: string;
+  /** The last answer that named a cluster named another. */
+  private hasMetOtherCluster = false;
+  private isAskingCluster = false;
   private readonly clock = new Clock();
   /** The last `Authorization` that a node has refused, which is for good. */
   private refusedBearer?: string | null;
@@ -95,6 +99,7 @@ export class Transport {
       let cause: unknown;
       let isMisdated = false;
       let isFalseSuccess = false;
+      let hasClusterName = false;
       try {
         const { method, body } = call;
         // No write is ever cached. With any other mode, Chromium asks leave before each one.
@@ -110,6 +115,7 @@ export class Transport {
         const response = await unlessAborted(asked, signal).finally(endWatch);
         const answer = new Body(response, attempt, signal, call.waitMs ?? 0);
         const isFromNode = this.noteCluster(response.headers);
+        hasClusterName = response.headers.has("oncekv-cluster");
         isFalseSuccess = response.ok && !isFromNode;
         if (isFalseSuccess) throw new Error(`status ${response.status} came from no node of this cluster`);
         if (response.ok) return await read(response.headers, answer);
@@ -132,14 +138,16 @@ export class Transport {
       // Another request may have moved on already.
       if (this.current === node && !isFinal && !isMisdated) this.current = (node + 1) % this.endpoints.length;
       // A gateway that drops the cluster's name may drop the idempotency key too.
-      const isHopeless = isFinal || status === 507 || (isWrite && isFalseSuccess) || isLongHead(cause);
-      if (isHopeless || isLast() || (call.isOneRound && hasAskedAll)) {
+      const isHopeless = isFinal || status === 507 || ((isWrite || call.asksTime) && isFalseSuccess) || isLongHead(cause);
+      if (isHopeless || isLast() || (call.asksTime && this.clock.isSet)) {
         const message = cause instanceof Error ? cause.message : String(cause);
+        const advice = this.hasMetOtherCluster ? `; ${MAKE_ANEW}` : "";
         // A node's refusal ends by saying that nothing changed, which holds only for the copy that it got.
         throw isWrite
-          ? new OutcomeUnknown(message.split("; nothing changed")[0], { cause })
-          : new Unavailable(message, { cause });
+          ? new OutcomeUnknown(message.split("; nothing changed")[0]! + advice, { cause })
+          : new Unavailable(message + advice, { cause });
       }
+      if (this.cluster !== undefined && !hasClusterName && failures >= 2) this.askCluster(node);
       if (hasAskedAll) {
         const pauseMs = Math.min(LONGEST_PAUSE_MS, 20 * 2 ** failures) * Math.random();
         await new Promise((resume) => setTimeout(resume, pauseMs));
@@ -149,8 +157,18 @@ export class Transport {
 
   /** A write whose date is too old has an unknown outcome, so the first must have the cluster's. A refusal tells it too. */
   private async askTime(signal?: AbortSignal): Promise<void> {
-    const call: Call = { method: "GET", path: "/v1/routes?start=0&end=0", isOneRound: true, signal };
+    const call: Call = { method: "GET", path: "/v1/routes?start=0&end=0", asksTime: true, signal };
     await this.send(call, (_, body) => body.all()).catch(() => {});
+  }
+
+  /** Node.js hides a 421 behind a failure of its own. This request names no cluster, and so gets none. */
+  private askCluster(node: number): void {
+    if (this.isAskingCluster) return;
+    this.isAskingCluster = true;
+    void fetch(`${this.endpoints[node]!}/healthz`, { cache: "no-store", signal: AbortSignal.timeout(FIRST_PATIENCE_MS) })
+      .then((response) => (this.noteCluster(response.headers), response.text()))
+      .catch(() => {})
+      .finally(() => (this.isAskingCluster = false));
   }
 
   /** Calls `giveUp` once the answer is overdue, unless the function that it gives has been called. */
@@ -186,7 +204,9 @@ export class Transport {
   /** Whether the answer names our cluster, which is the first to be named. */
   private noteCluster(headers: Headers): boolean {
     const cluster = headers.get("oncekv-cluster");
-    if (!cluster || (this.cluster ??= cluster) !== cluster) return false;
+    if (!cluster) return false;
+    this.hasMetOtherCluster = (this.cluster ??= cluster) !== cluster;
+    if (this.hasMetOtherCluster) return false;
     this.clock.note(headers);
     return true;
   }

@@ -61,6 +61,25 @@ test("a wrong clock stops no write", async (context) => {
   }
 });
 
+test("a slow clock stops no first write, though no node answers at first", async (context) => {
+  const [now, send] = [Date.now.bind(Date), fetch];
+  context.mock.method(Date, "now", () => now() - 3_600_000);
+  context.mock.method(globalThis, "fetch", send).mock.mockImplementationOnce(() => Promise.reject(new Error("down")));
+  await new Client({ endpoint: first }).put("dated", "first");
+  assert.equal(await textOf("dated"), "first");
+});
+
+test("a client whose endpoint leads to the other site says what to do", async (context) => {
+  const client = new Client({ endpoint: first, timeoutMs: 2000 });
+  await client.put("switched", "east");
+  context.mock.method(globalThis, "fetch", (_: string, { method }: RequestInit) =>
+    method === "PUT"
+      ? Promise.reject(new Error("fetch failed"))
+      : Promise.resolve(new Response("ok", { headers: { "oncekv-cluster": "west" } })),
+  );
+  await assert.rejects(client.put("switched", "west"), /make a new client/);
+});
+
 test("a machine that has slept past the receipt's life sends no further attempt", async (context) => {
   const now = Date.now.bind(Date);
   const sleep = overtaken(

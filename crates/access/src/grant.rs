@@ -104,6 +104,12 @@ impl Grant {
         holder.permit().await.map(drop)
     }
 
+    /// Whether it may add to a table that all tenants share, after which `own` of its `total` lies under its prefix. It leaves as
+    /// much free as it has, so no tenant takes all.
+    pub fn has_share(&self, own: usize, total: usize, most: usize) -> bool {
+        self.prefix.is_empty() || self.role == Role::Admin || own + total <= most
+    }
+
     /// For all but reading and writing keys.
     pub fn require_access_key(&self) -> Result<(), AccessError> {
         self.token.as_ref().map_or(Ok(()), |_| Err(AccessError::NeedsAccessKey))

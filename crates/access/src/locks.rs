@@ -159,16 +159,22 @@ impl Service for UnlessInCopy {
     }
 }
 
-/// Owners must leave admins room for their rules.
-fn within_share(
+/// Owners must leave room for each other, and the last quarter for admins and for versioning.
+pub(crate) fn within_share(
     grant: &Grant,
     table: &mut Table,
     edit: impl Fn(&mut Table) -> Result<(), AccessError>,
 ) -> Result<(), AccessError> {
-    let most_bytes = table_bytes(table).max(MAX_TABLE_BYTES / 2);
+    let before_bytes = table_bytes(table);
     edit(table)?;
-    let fits = grant.require(Role::Admin).is_ok() || table_bytes(table) <= most_bytes;
-    fits.then_some(()).ok_or(AccessError::Invalid("only an admin key's copy may take a cluster's rules past 1 MiB"))
+    let own = table.iter().filter(|(prefix, _)| prefix.starts_with(&grant.prefix));
+    let [own_bytes, bytes] =
+        [&own.map(|(prefix, rules)| (prefix.clone(), rules.clone())).collect(), &*table].map(table_bytes);
+    let has_share = bytes <= MAX_TABLE_BYTES / 4 * 3 && grant.has_share(own_bytes, bytes, MAX_TABLE_BYTES);
+    let fits = has_share || bytes <= before_bytes || grant.require(Role::Admin).is_ok();
+    fits.then_some(()).ok_or(AccessError::Invalid(
+        "this key's rules would leave too little of the cluster's 2 MiB for others; remove some, or use an admin key",
+    ))
 }
 
 /// The source of each, by its prefix.

@@ -58,6 +58,17 @@ pub(crate) fn table_bytes(table: &Records<PrefixRules>) -> usize {
     serde_json::to_vec(table).expect("records have text keys").len()
 }
 
+/// How a bucket's rules are changed.
+#[derive(Clone, Copy, Default)]
+pub struct RulesChange<'a> {
+    /// An idempotency key.
+    pub once: Option<&'a str>,
+    /// Clients see it, so front ends must have it too.
+    pub is_shown: bool,
+    /// The caller, if it may add many rules.
+    pub within_share_of: Option<&'a Grant>,
+}
+
 /// The rules of expiry, for a scan whose values may be restored.
 pub struct Expiries(Option<Arc<Table<PrefixRules>>>);
 
@@ -184,13 +195,12 @@ impl Access {
 
     /// The caller's right to the bucket must have been checked. With `None`, the bucket has no rules. It returns false in place
     /// of a change unless something else `holds`, and no other change of any rule comes between that look and its own.
-    /// Leaders always have the change on return, and front ends too if it `is_shown` to clients.
+    /// Leaders always have the change on return.
     pub async fn change_bucket_rules<F: Future<Output = Result<bool, Error>>>(
         &self,
         through: &dyn Service,
         bucket: &str,
-        once: Option<&str>,
-        is_shown: bool,
+        RulesChange { once, is_shown, within_share_of }: RulesChange<'_>,
         holds: impl Fn() -> F,
         edit: impl Fn(&mut Option<BucketRules>),
     ) -> Result<bool, AccessError> {
@@ -200,6 +210,11 @@ impl Access {
             had_none.store(rules.is_none(), Relaxed);
             edit(rules);
             had_none.fetch_and(rules.is_none(), Relaxed);
+            Ok(())
+        };
+        let edit = |table: &mut _| match within_share_of {
+            Some(grant) => locks::within_share(grant, table, edit),
+            None => edit(table),
         };
         if !self.write_rules(through, once, holds, edit).await? {
             return Ok(false);
@@ -236,7 +251,16 @@ impl Access {
         prefix: &str,
         edit: impl Fn(&mut Records<PrefixRules>),
     ) -> Result<(), AccessError> {
-        self.write_rules(through, None, || async { Ok(true) }, edit).await?;
+        self.write_rules(
+            through,
+            None,
+            || async { Ok(true) },
+            |table| {
+                edit(table);
+                Ok(())
+            },
+        )
+        .await?;
         self.spread_rules(prefix).await
     }
 
@@ -246,11 +270,11 @@ impl Access {
         through: &dyn Service,
         once: Option<&str>,
         holds: impl Fn() -> F,
-        edit: impl Fn(&mut Records<PrefixRules>),
+        edit: impl Fn(&mut Records<PrefixRules>) -> Result<(), AccessError>,
     ) -> Result<bool, AccessError> {
         let checked = |table: &mut Records<PrefixRules>| {
             let (before, locked) = (table.clone(), locks::locked(table));
-            edit(table);
+            edit(table)?;
             locks::follow_shorter_prefixes(&before, table);
             tidy(table)?;
             if locks::locked(table) == locked { Ok(()) } else { Err(AccessError::Store(Error::IsCopy)) }

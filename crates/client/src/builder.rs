@@ -62,7 +62,8 @@ impl Builder {
     }
 
     /// No new attempt at a request begins after this long. The default is 30 s; zero means one attempt. An
-    /// attempt itself ends only for silence, however long its value takes.
+    /// attempt itself ends only for silence, however long its value takes. The first four long attempts to send a value of
+    /// over 16 MiB don't count.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }

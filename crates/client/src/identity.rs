@@ -97,6 +97,14 @@ impl Transport {
         if is_ours == Some(false) { Err(FOREIGN.into()) } else { Ok(()) }
     }
 
+    /// To end the message of a call that has failed.
+    pub fn advice(&self) -> &'static str {
+        match self.routes().has_foreign_endpoint() {
+            true => "; an endpoint now leads elsewhere, so if the sites have switched, make a new client",
+            false => "",
+        }
+    }
+
     /// Whether nothing need be asked of the node before this call.
     pub fn is_vetted_for(&self, url: &Url, call: &Call) -> bool {
         matches!(call.body, Payload::Whole(_)) && *self.routes().membership(url) == Membership::Checks

@@ -46,14 +46,46 @@ pub struct Download {
     /// As in [`Object`].
     pub attributes: Attributes,
     body: Ahead,
+    /// `None` once it has failed for good.
+    rest: Option<Box<Rest>>,
+}
+
+/// What has yet to come of a download.
+struct Rest {
+    client: Client,
+    key: Option<String>,
+    path: String,
+    bytes: std::ops::Range<u64>,
 }
 
 impl Download {
     /// The value's next piece, or `None` once all of it has come. A value of up to 16 MiB is one piece.
     ///
-    /// After an error it gives only errors, so begin a new download.
+    /// If its node fails, it goes on at another, unless the value has been replaced. After an error it gives only errors.
     pub async fn next_bytes(&mut self) -> Result<Option<Bytes>, Error> {
-        self.body.next_chunk().await.map_err(|why| Error::Unavailable(format!("the value broke off: {why}")))
+        let broke_off = |why| Error::Unavailable(format!("the value broke off: {why}"));
+        let chunk = match self.body.next_chunk().await {
+            Ok(chunk) => chunk,
+            Err(why) => {
+                let resumed = self.resume().await;
+                let Some(Self { body, rest, .. }) = resumed else {
+                    self.rest = None;
+                    return Err(broke_off(why));
+                };
+                (self.body, self.rest) = (body, rest);
+                self.body.next_chunk().await.inspect_err(|_| self.rest = None).map_err(broke_off)?
+            }
+        };
+        self.rest.iter_mut().for_each(|rest| rest.bytes.start += chunk.as_ref().map_or(0, Bytes::len) as u64);
+        Ok(chunk)
+    }
+
+    async fn resume(&self) -> Option<Self> {
+        let Rest { client, key, path, bytes } = self.rest.as_deref()?;
+        let call = Ok(Call { key: key.clone(), ..Call::new(Method::GET, path.clone()) });
+        let read = Read { client: client.clone(), call, known_version: None };
+        let found = read.range(bytes.clone()).if_version(&self.version).download().await.ok()??;
+        (found.version == self.version && found.rest.as_ref()?.bytes == *bytes).then_some(found)
     }
 }
 
@@ -196,11 +228,15 @@ impl Client {
         let Some(response) = found(self.0.open(call).await)? else { return Ok(None) };
         let (version, modified, attributes) = about(&response).ok_or_else(no_headers)?;
         let size = text(&response, "content-length").and_then(|text| text.parse().ok()).ok_or_else(no_headers)?;
+        let first = text(&response, "content-range").and_then(|it| it.strip_prefix("bytes ")?.split('-').next());
+        let first: u64 = first.and_then(|it| it.parse().ok()).unwrap_or(0);
+        let (client, key, path) = (self.clone(), call.key.clone(), call.path.clone());
+        let rest = Some(Rest { client, key, path, bytes: first..first.saturating_add(size) }.into());
         let body = Ahead::new(response.into_body());
         if size > crate::MAX_VALUE_BYTES as u64 {
             body.keep_moving();
         }
-        Ok(Some(Download { size, version, modified, attributes, body }))
+        Ok(Some(Download { size, version, modified, attributes, body, rest }))
     }
 }
 

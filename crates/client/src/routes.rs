@@ -183,6 +183,10 @@ impl Routes {
         self.endpoints.contains(url)
     }
 
+    pub fn has_foreign_endpoint(&self) -> bool {
+        self.endpoints.iter().filter_map(|url| self.nodes.get(url)).any(|node| node.membership == Membership::Foreign)
+    }
+
     pub fn membership(&mut self, url: &Url) -> &mut Membership {
         &mut self.node(url).membership
     }

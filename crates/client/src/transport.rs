@@ -40,6 +40,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const BUSY_PAUSES: RangeInclusive<Duration> = Duration::from_millis(40)..=Duration::from_millis(500);
 
 const SLOW_ATTEMPT: Duration = Duration::from_secs(1);
+/// So many attempts at a large value use up none of the timeout, as a rolling restart may end one after another.
+const LONG_ATTEMPTS: u32 = 4;
 const CROWD_LOOKS_EVERY: Duration = Duration::from_millis(500);
 
 /// A larger write passes no window: its time says little of the node, and small ones would wait behind it.
@@ -165,7 +167,7 @@ impl Arriving {
             Self::Streamed { body, transport, url, wait } => tokio::select! {
                 biased;
                 chunk = next_chunk(body) => chunk,
-                () = once_slow(|| transport.until_gone(url, None, || false)) => Err(SILENT.into()),
+                () = once_slow(|| transport.until_gone(url, None, || false, || Some(0))) => Err(SILENT.into()),
                 () = async { sleep(transport.deadline.unwrap_or_default().saturating_add(*wait)).await },
                     if transport.deadline.is_some() => Err(PAST_DEADLINE.into()),
             },
@@ -220,7 +222,7 @@ impl Transport {
             None => Ok(trying.await),
         };
         let fail = if doubt.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
-        let answer = answer.unwrap_or_else(|_| Err(fail(PAST_DEADLINE.into())));
+        let answer = answer.unwrap_or_else(|_| Err(fail(PAST_DEADLINE.to_owned() + self.advice())));
         let has_proxy = || self.is_behind_proxy.load(Relaxed) || self.pool.has_been_declined();
         answer
             .map_err(|error| if may_have_twin.load(Relaxed) && has_proxy() { behind_proxy(error, call) } else { error })
@@ -236,6 +238,7 @@ impl Transport {
     ) -> Result<T, Error> {
         let (began, mut pause) = (Instant::now() - call.waited, Duration::from_millis(4));
         let (mut last_problem, mut brief, mut keeps_brief, whole) = (None, None, false, call);
+        let (mut timeout, mut long_attempts) = (self.timeout, 0);
         loop {
             let call = whole.to_send();
             self.refresh_route(call, None);
@@ -319,8 +322,12 @@ impl Transport {
                     format!("{}: {why}", choice.url)
                 }
             };
-            if hopeless || (doubt.is_some() && !call.repeatable) || began.elapsed() >= self.timeout {
-                return Err(fail(problem));
+            let is_large = call.body.size().is_none_or(|size| size > MAX_VALUE_BYTES as u64);
+            if is_large && !timeout.is_zero() && sent_at.elapsed() >= SLOW_ATTEMPT && long_attempts < LONG_ATTEMPTS {
+                (timeout, long_attempts) = (timeout.saturating_add(sent_at.elapsed()), long_attempts + 1);
+            }
+            if hopeless || (doubt.is_some() && !call.repeatable) || began.elapsed() >= timeout {
+                return Err(fail(problem + self.advice()));
             }
             last_problem = Some(problem);
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -408,7 +415,7 @@ impl Transport {
             tokio::select! {
                 biased;
                 checks = timeout(ANSWER_TIME, self.vet(url)) => checks.map_err(|_| Setback::Unreachable(LATE.into()))?,
-                () = once_slow(|| self.until_gone(url, call.key.as_deref(), || true)) => Err(Setback::Unreachable(SILENT.into())),
+                () = once_slow(|| self.until_gone(url, call.key.as_deref(), || true, || None)) => Err(Setback::Unreachable(SILENT.into())),
             }
         };
         let checks = self.is_vetted_for(url, call) || Box::pin(vet()).await?;
@@ -461,6 +468,8 @@ impl Transport {
             // An upload may only be slow, so it is given up only for another attempt.
             let may_leave = |()| is_unanswered(()) && (size == 0 || began.elapsed() < self.timeout);
             let leaves_freely = || (follows_leader && may_leave(())) || !is_connected.load(Relaxed);
+            let is_transfer = || is_answering.load(Relaxed) || (size > SMALL_BYTES && is_connected.load(Relaxed));
+            let moved_bytes = || is_transfer().then(|| progress.bytes());
             tokio::select! {
                 biased;
                 true = self.until_stalled(&progress, is_plain, call.wait).map(is_unanswered) => Setback::InDoubt(LATE.into()),
@@ -468,7 +477,7 @@ impl Transport {
                     let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
                     Setback::InDoubt(why.into())
                 }
-                () = self.until_gone(url, call.key.as_deref(), leaves_freely) => match is_connected.load(Relaxed) {
+                () = self.until_gone(url, call.key.as_deref(), leaves_freely, moved_bytes) => match is_connected.load(Relaxed) {
                     true => Setback::InDoubt(SILENT.into()),
                     false => Setback::Unreachable(SILENT.into()),
                 },

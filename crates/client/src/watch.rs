@@ -35,6 +35,8 @@ pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 const GRACE: Duration = Duration::from_millis(400);
 const SLOWER_BY: u32 = 4;
 const PROBE_TIME: Duration = Duration::from_secs(5);
+/// What a transfer may add to the time of a probe on the same link.
+const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 /// A silent node is probed this many times more, and is then forgotten.
 const PROBES: u32 = 120;
 /// After waiting this long, we check whether the node still leads.
@@ -79,12 +81,27 @@ impl Transport {
 
     /// For one who waits for `url`. It ends once that is silent. If the caller `may_leave` at no cost, it also ends once
     /// that is missing, or the key can do without it.
-    pub async fn until_gone(self: &Arc<Self>, url: &Url, key: Option<&str>, may_leave: impl Fn() -> bool) {
+    ///
+    /// `moved_bytes` is for a long transfer. That may keep its own probe waiting, so it ends only after a long silence.
+    pub async fn until_gone(
+        self: &Arc<Self>,
+        url: &Url,
+        key: Option<&str>,
+        may_leave: impl Fn() -> bool,
+        moved_bytes: impl Fn() -> Option<u64>,
+    ) {
         let began = Instant::now();
+        let (mut moved, mut lived_at) = (moved_bytes(), began);
         loop {
             let named = pin!(self.named.notified());
             let is_bypassed = || key.is_some_and(|key| self.routes().is_bypassed(url, key));
-            if self.routes().is_gone_beside_others(url, may_leave()) || (may_leave() && is_bypassed()) {
+            let is_gone = self.routes().is_gone_beside_others(url, may_leave());
+            if std::mem::replace(&mut moved, moved_bytes()) != moved || !is_gone {
+                lived_at = Instant::now();
+            }
+            let is_named = || may_leave() && self.routes().health(url).is_missing();
+            let is_sure = || moved.is_none() || lived_at.elapsed() >= LONGEST_QUEUE || is_named();
+            if (is_gone && is_sure()) || (may_leave() && is_bypassed()) {
                 return;
             }
             // A node that is only slow keeps many waiting, and they must not all look and probe often.

@@ -478,3 +478,56 @@ async fn a_write_leaves_a_former_leader_only_if_that_stores_no_others() {
     assert_eq!(beside_others.unwrap(), "v1");
     assert!(matches!(alone, Err(Error::OutcomeUnknown(why)) if why.contains("outcome_forgotten")));
 }
+
+#[tokio::test]
+async fn a_large_upload_that_has_outlasted_the_timeout_gets_another_attempt() {
+    let (listener, url) = socket().await;
+    let count = Arc::new(AtomicUsize::new(0));
+    serve(listener, json!({ "routes": [] }), move |request| {
+        let is_first = count.fetch_add(1, Relaxed) == 0;
+        async move {
+            request.into_body().collect().await.unwrap();
+            if is_first { (sleep(Duration::from_secs(3)).await, failure(503, "unavailable")).1 } else { stored() }
+        }
+    });
+    let client = Client::builder(&url).timeout(Duration::from_secs(2)).build().unwrap();
+    assert_eq!(client.put("k", vec![0; MAX_VALUE_BYTES + 1]).await.unwrap(), "v1");
+}
+
+#[tokio::test]
+async fn a_node_whose_probes_wait_behind_an_upload_is_not_left() {
+    let ((slow, slow_url), (idle, idle_url)) = (socket().await, socket().await);
+    let routes = json!({ "routes": [{ "start": "", "leader": slow_url, "replicas": [slow_url, idle_url] }] });
+    serve(idle, routes.clone(), async |_| stored());
+    gate().listen(slow, None, move |request: Request<Upload>| {
+        let routes = routes.clone();
+        async move {
+            match request.uri().path() {
+                "/v1/routes" => return named(Response::new(routes.to_string().into())),
+                "/healthz" => sleep(Duration::from_millis(1500)).await,
+                _ => _ = tokio::join!(sleep(Duration::from_secs(3)), request.into_body().collect()),
+            }
+            stored()
+        }
+    });
+    let client = Client::builder(&idle_url).timeout(Duration::ZERO).build().unwrap();
+    client.load_routes("").await.unwrap();
+    assert_eq!(client.put("k", vec![0; MAX_VALUE_BYTES + 1]).at_most_once().await.unwrap(), "v1");
+}
+
+#[tokio::test]
+async fn a_client_whose_endpoint_leads_to_the_other_site_says_what_to_do() {
+    let (listener, url) = socket().await;
+    let cluster = Arc::new(Mutex::new("east"));
+    let answering = cluster.clone();
+    gate().listen(listener, None, move |_| {
+        let mut reply = stored();
+        reply.headers_mut().insert("oncekv-cluster", (*answering.lock().unwrap()).try_into().unwrap());
+        std::future::ready(reply)
+    });
+    let client = Client::builder(&url).timeout(Duration::from_millis(100)).build().unwrap();
+    assert!(client.is_ready().await);
+    *cluster.lock().unwrap() = "west";
+    let error = client.put("k", "").await.unwrap_err().to_string();
+    assert!(error.contains("make a new client"), "{error}");
+}

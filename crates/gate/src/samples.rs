@@ -133,6 +133,11 @@ fn summarize(periods: &VecDeque<(Instant, Vec<Sample>)>, now: Instant) -> Option
 }
 
 impl Gate {
+    /// For bytes that a client has sent for this key, and that are stored under others.
+    pub fn note_pieces(&self, key: &Key, bytes: u64) {
+        self.samples.note_call(key, true, Some(bytes));
+    }
+
     /// Over the last ten seconds. Call it at least each second.
     pub fn top(&self) -> Option<Top> {
         self.samples.top(Instant::now())

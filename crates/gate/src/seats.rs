@@ -115,9 +115,15 @@ impl Seats {
     }
 
     /// For a call on a shared connection, which can't be left unread while it waits. A connection that has `held` calls
-    /// gets no seat unless more are free, so it takes thousands of connections to use them all up.
+    /// gets no seat unless more are free.
     pub fn try_busy(&self, held: usize) -> Option<SemaphorePermit<'_>> {
         (self.busy.available_permits() > held).then(|| self.busy.try_acquire().ok()).flatten()
+    }
+
+    /// How many of its `held` seats a connection must give up, to have no more than are free. It does so only with answers
+    /// that its client doesn't read. So it takes thousands of such connections to use them all up.
+    pub fn excess(&self, held: usize) -> usize {
+        held.saturating_sub(self.busy.available_permits()).div_ceil(2)
     }
 
     /// The wait is ours, so the connection does not count as idle meanwhile.

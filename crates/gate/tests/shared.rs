@@ -325,16 +325,32 @@ async fn a_call_waits_for_as_long_as_its_connection_lives_and_fails_once_that_is
 }
 
 #[tokio::test(start_paused = true)]
-async fn connections_that_read_no_answers_leave_seats_for_others() {
-    let (node, head, mut sockets) = (Node::new(), head("/whole/50000", 0), Vec::new());
-    for calls in [1000; 8].into_iter().chain([5000]) {
+async fn connections_that_read_no_answers_leave_a_seat_at_once() {
+    let node = Node::new();
+    let _sockets = stall(&node, 8).await;
+    assert_eq!(call(&node.connect().await, "/whole/1", Bytes::new()).await.unwrap().0, 200);
+}
+
+async fn stall(node: &Node, connections: usize) -> Vec<DuplexStream> {
+    let (head, mut sockets) = (head("/whole/50000", 0), Vec::new());
+    for calls in vec![1000; connections].into_iter().chain([5000]) {
         let (mut socket, _) = node.socket(1 << 20).await;
         let requests = (0..calls).flat_map(|id| [&Kind::Request.header(id, head.len() as u32)[..], &head].concat());
         socket.write_all(&Vec::from_iter(Kind::Hello.header(0, 0).into_iter().chain(requests))).await.unwrap();
         sockets.push(socket);
         sleep(SECOND / 10).await;
     }
-    assert_eq!(call(&node.connect().await, "/whole/1", Bytes::new()).await.unwrap().0, 200);
+    sockets
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_that_go_on_reading_no_answers_keep_no_more_seats_than_others_get() {
+    let node = Node::new();
+    let _sockets = stall(&node, 20).await;
+    sleep(3 * SECOND).await;
+    let other = node.connect().await;
+    let answers = join_all([(); 100].map(|()| call(&other, "/echo/100", Bytes::new()))).await;
+    assert_eq!(Vec::from_iter(answers.into_iter().map(|answer| answer.unwrap().0)), [200; 100]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,11 +8,11 @@ use crate::{
     query::bad_query,
     receive,
 };
-use oncekv_access::Role;
+use oncekv_access::{Access, Role};
 use oncekv_api::PrefixDeleted;
 use oncekv_gate::Upload;
 use oncekv_service::{Request, Response};
-use oncekv_types::{DeleteSpan, Error, Key, Span};
+use oncekv_types::{DeleteSpan, Error, Format, Key, Span};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -21,7 +21,7 @@ const WORK_FOR: Duration = Duration::from_secs(1);
 
 impl Api {
     pub(crate) async fn delete_prefix(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
-        let mut rest = span(&mut call)?;
+        let mut rest = span(&mut call, &self.access)?;
         self.refuse_body(&call, upload).await?;
         // Even without the client's, a step that reaches its leader twice must not delete twice.
         let idempotency_key = receive::idempotency_key(&call)?;
@@ -42,12 +42,15 @@ impl Api {
             }
         }
         call.caller().remark(format!("deleted {deleted}"));
-        let cursor = (!rest.is_empty()).then(|| cursor::seal(rest.start.raw().into()));
+        // A node of release 0.7.0 takes only the plain name.
+        let conceals = call.grant.require(Role::ReadOnly).is_err() && self.gate.format() >= Format::EIGHTH;
+        let next = || if conceals { self.access.conceal(rest.start.raw()).into() } else { rest.start.raw().into() };
+        let cursor = (!rest.is_empty()).then(|| cursor::seal(next()));
         Ok(body::json(&PrefixDeleted { deleted, done: cursor.is_none(), cursor }))
     }
 }
 
-fn span(call: &mut Call) -> Result<Span, Failure> {
+fn span(call: &mut Call, access: &Access) -> Result<Span, Failure> {
     // A script's unset variable would otherwise stand for no bound at all.
     call.query.refuse_empty()?;
     let (all, given) = (call.query.flag("all")?, call.query.text("cursor"));
@@ -58,6 +61,7 @@ fn span(call: &mut Call) -> Result<Span, Failure> {
     }
     call.grant.require_span(Role::ReadWrite, &span)?;
     let Some(given) = given else { return Ok(span) };
-    let next = cursor::unseal(&given).map(|raw| Key::from_raw(&raw)).filter(|next| span.contains(next));
+    let revealed = |raw: Vec<u8>| str::from_utf8(&raw).ok().and_then(|text| access.reveal(text)).unwrap_or(raw);
+    let next = cursor::unseal(&given).map(|raw| Key::from_raw(&revealed(raw))).filter(|next| span.contains(next));
     Ok(span.from(&next.ok_or_else(|| bad_query("this `cursor` is not from a delete of this prefix"))?))
 }

@@ -25,6 +25,7 @@ pub(crate) const ONLY_RUN: u64 = 0;
 
 struct RunWriter<'a> {
     large: &'a Large,
+    object: Key,
     /// `None` for a repeat, whose body is only summed up.
     bundle: Option<BundleId>,
     /// Those of each piece.
@@ -44,6 +45,7 @@ impl<'a> RunWriter<'a> {
         let checksum = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
         Self {
             large,
+            object: object.clone(),
             bundle,
             attributes: layout::piece_attributes(object),
             id,
@@ -128,6 +130,7 @@ impl<'a> RunWriter<'a> {
     /// Goes on with the next id, while this run's last pieces may still be under way.
     fn end_run(&mut self) -> Run {
         let run = Run { id: self.id, size_bytes: self.size_bytes, checksum: self.checksum.finalize_reset() };
+        self.large.gate.note_pieces(&self.object, run.size_bytes);
         (self.id, self.size_bytes) = (self.id.wrapping_add(1), 0);
         run
     }

@@ -12,7 +12,7 @@ use crate::{
     error::{denied, failed},
     store::Store,
 };
-use oncekv_access::{AccessError, Role};
+use oncekv_access::{AccessError, Role, RulesChange};
 use oncekv_types::{BucketRules, Error};
 use s3s::{S3ErrorCode, S3Result};
 use std::{
@@ -34,6 +34,7 @@ impl Call<'_> {
         role: Role,
         name: &str,
         asked: String,
+        may_be_long: bool,
         edit: impl Fn(&mut BucketRules),
     ) -> S3Result {
         self.grant.require_span(role, &span(name, "")).map_err(denied)?;
@@ -53,7 +54,9 @@ impl Call<'_> {
                 rules.created_unix_ms = created_unix_ms.expect("the bucket is there");
                 edit(rules);
             };
-            let change = self.store.change_own_rules(name, created_unix_ms, once.as_deref(), true, edit);
+            let within_share_of = may_be_long.then_some(&self.grant);
+            let how = RulesChange { once: once.as_deref(), is_shown: true, within_share_of };
+            let change = self.store.change_own_rules(name, created_unix_ms, how, edit);
             let (changed, settled) = tokio::join!(change, buckets.settle());
             if changed.map_err(denied)? { settled } else { Err(no_such_bucket()) }
         };
@@ -67,8 +70,7 @@ impl Store {
         &self,
         name: &str,
         created_unix_ms: Option<u64>,
-        once: Option<&str>,
-        is_shown: bool,
+        how: RulesChange<'_>,
         edit: impl Fn(&mut Option<BucketRules>),
     ) -> Result<bool, AccessError> {
         let pauses = AtomicBool::new(false);
@@ -81,13 +83,13 @@ impl Store {
             edit(rules);
             rules.iter_mut().for_each(|rules| rules.is_paused = pauses.load(Relaxed));
         };
-        self.access.change_bucket_rules(&*self.service, name, once, is_shown, is_there, edit).await
+        self.access.change_bucket_rules(&*self.service, name, how, is_there, edit).await
     }
 
     /// Pauses it if the bucket is marked, and resumes it if not. A bucket's first rules see the mark for themselves.
     pub async fn align_lifecycle(&self, name: &str) -> Result<(), AccessError> {
         if let Some(bucket) = self.buckets.cached(name).filter(|bucket| bucket.has_rules) {
-            Box::pin(self.change_own_rules(name, Some(bucket.created_unix_ms), None, false, |_| ())).await?;
+            Box::pin(self.change_own_rules(name, Some(bucket.created_unix_ms), RulesChange::default(), |_| ())).await?;
         }
         Ok(())
     }
@@ -103,7 +105,8 @@ impl Store {
 
     async fn change_stray_rules(&self, name: &str, edit: fn(&mut Option<BucketRules>)) -> Result<(), AccessError> {
         let are_stray = || async { Ok(self.buckets.current(name).await?.is_none_or(|bucket| !bucket.has_rules)) };
-        Box::pin(self.access.change_bucket_rules(&*self.service, name, None, true, are_stray, edit)).await.map(drop)
+        let how = RulesChange { is_shown: true, ..RulesChange::default() };
+        Box::pin(self.access.change_bucket_rules(&*self.service, name, how, are_stray, edit)).await.map(drop)
     }
 }
 

@@ -54,7 +54,7 @@ impl Call<'_> {
             self.refuse_in_copy(name, "").await?;
             // The deletion of an earlier bucket of this name may have been cut short.
             self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::Unavailable))?;
-            self.store.buckets.unless_in_copy(&self.store.access, name).create(name, once.as_deref()).await
+            self.store.buckets.unless_in_copy(&self.store.access, name).create(&self.grant, name, once.as_deref()).await
         };
         match self
             .keeping_refusals(name, once.as_deref(), &[Code::BucketAlreadyOwnedByYou, Code::TooManyBuckets], create)
@@ -114,7 +114,7 @@ impl Call<'_> {
         let once = self.idempotency_key_for(|| asked)?;
         self.refuse_in_copy(name, "").await?;
         let buckets = self.store.buckets.unless_in_copy(&self.store.access, name);
-        let set = buckets.set(name, once.as_deref(), set);
+        let set = buckets.set(&self.grant, name, once.as_deref(), set);
         self.keeping_refusals(name, once.as_deref(), &[Code::NoSuchBucket, Code::InvalidRequest], set).await
     }
 

@@ -11,13 +11,16 @@ use crate::{
 use http::{HeaderName, StatusCode};
 use oncekv_access::Role;
 use oncekv_large::Staged;
-use oncekv_types::{Attributes, Change, Condition, GivenDate, Item, Keep, Key, Outcome, VersionId};
+use oncekv_types::{Attributes, Change, Condition, FirstWrite, GivenDate, Item, Keep, Key, Outcome, VersionId};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 use std::collections::BTreeMap;
 
 /// Names the header and the attribute. Both are written like a query.
 pub const TAGGING: &str = oncekv_types::TAGS;
 pub const COUNT: HeaderName = HeaderName::from_static("x-amz-tagging-count");
+
+/// Begins the answer that a receipt keeps, before a version's id.
+pub const NAMES: &str = "version=";
 
 const MAX_TAGS: usize = 10;
 const MAX_KEY_CHARS: usize = 128;
@@ -28,6 +31,10 @@ pub struct Tags(BTreeMap<String, String>);
 
 fn invalid(message: impl ToString) -> S3Error {
     error::custom(StatusCode::BAD_REQUEST, "InvalidTag", message)
+}
+
+fn named_id(first: FirstWrite) -> Option<String> {
+    first.answer?.strip_prefix(NAMES).map(String::from)
 }
 
 impl Tags {
@@ -94,8 +101,10 @@ impl Call<'_> {
     pub async fn get_object_tagging(&self, input: GetObjectTaggingInput) -> Reply<GetObjectTaggingOutput> {
         let key = self.version_to_read(&input.bucket, &input.key, input.version_id.as_deref()).await?;
         let item = self.head(&key).await?;
-        let tags =
-            Tags::of(&item.attributes).0.into_iter().map(|(key, value)| Tag { key: Some(key), value: Some(value) });
+        // The HTTP API and release 0.7.0 take letters that XML can't have.
+        let readable = |text: String| Some(text.replace(crate::is_unreadable, "\u{fffd}"));
+        let tags = Tags::of(&item.attributes).0.into_iter();
+        let tags = tags.map(|(key, value)| Tag { key: readable(key), value: readable(value) });
         let version_id = self.id_of_item(&key, &item).await?;
         Ok(S3Response::new(GetObjectTaggingOutput { tag_set: tags.collect(), version_id }))
     }
@@ -111,7 +120,7 @@ impl Call<'_> {
         Ok(S3Response::new(DeleteObjectTaggingOutput { version_id }))
     }
 
-    /// Gives the version's id, unless an earlier attempt was applied.
+    /// Gives the version's id.
     async fn set_tags(&self, bucket: &str, name: &str, version: Option<&str>, tags: Tags) -> S3Result<Option<String>> {
         let key = self.key(Role::ReadWrite, bucket, name)?;
         let once = self.idempotency_key_for(|| format!("tags {version:?} {}", tags.text()))?;
@@ -123,17 +132,18 @@ impl Call<'_> {
             self.retag(&target, &id.map_or(target.key.clone(), |id| target.key.at(id)), &tags).await
         };
         match set.await {
-            Ok(Some(item)) => {
-                self.id_of_item(&target.key, &item).await.map_err(|_| failed(oncekv_types::Error::OutcomeUnknown))
+            Ok(Some(id)) => Ok(id),
+            Ok(None) => {
+                target.unless_refused().await?;
+                Ok(target.large.receipt().await.map_err(failed)?.and_then(named_id))
             }
-            Ok(None) => target.unless_refused().await.map(|()| None),
-            Err(refusal) => target.settle(refusal).await.map(|_| None),
+            Err(refusal) => target.settle(refusal).await.map(named_id),
         }
     }
 
     /// Puts the object again with its id and its date, as a restore would. So no rule keeps what that replaces.
-    /// `None` if another attempt has left a receipt.
-    async fn retag(&self, target: &Target, asked: &Key, tags: &Tags) -> S3Result<Option<Item>> {
+    /// It gives the id for the answer, or `None` if another attempt has left a receipt.
+    async fn retag(&self, target: &Target, asked: &Key, tags: &Tags) -> S3Result<Option<Option<String>>> {
         for _ in 0..TRIES {
             if target.large.receipt().await.map_err(failed)?.is_some() {
                 return Ok(None);
@@ -146,11 +156,15 @@ impl Call<'_> {
             if item.replaced_unix_ms().is_some() {
                 return Err(s3_error!(NotImplemented, "only the current version's tags can be changed"));
             }
+            let id = self.id_of_item(&target.key, &item).await?;
+            let answer = id.as_ref().map(|id| format!("{NAMES}{id}"));
             if Tags::of(&attributes) == *tags {
-                if target.large.idempotency_key().is_some() {
-                    target.leave_receipt().await?;
+                if target.large.idempotency_key().is_none() {
+                    return Ok(Some(id));
                 }
-                return target.unless_refused().await.map(|()| Some(item));
+                let mut nothing = Try::new(Change::Nothing, Condition::default());
+                nothing.options.answer = answer;
+                return target.write(nothing).await.map(|_| None);
             }
             tags.put_into(&mut attributes);
             if tags.count().is_some() {
@@ -168,7 +182,7 @@ impl Call<'_> {
             let write = |value, attributes, guard| {
                 let put = Change::Put { value, attributes, modified_unix_ms: Some(date), guard };
                 let mut write = Try { keep: Some(keep.into()), ..Try::new(put, Condition::version(item.version)) };
-                write.options.is_tentative = true;
+                (write.options.is_tentative, write.options.answer) = (true, answer);
                 self.write_object(target, write)
             };
             match Staged::same_as(found)
@@ -176,7 +190,7 @@ impl Call<'_> {
                 .await
                 .map_err(error::bad_commit)??
             {
-                Outcome::Stored { .. } => return Ok(Some(item)),
+                Outcome::Stored { .. } => return Ok(Some(id)),
                 Outcome::ConditionFailed { .. } => {}
                 Outcome::TooManyVersions => return Err(failed(oncekv_types::Error::TooManyVersions)),
                 _ => return Ok(None),

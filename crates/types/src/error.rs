@@ -35,8 +35,8 @@ pub enum Error {
     TooManyVersions,
     /// Format 7. Not applied.
     #[error(
-        "this prefix is a copy of another site or of a backup; nothing changed, so write at its source, or have it take over \
-         with `oncekv mirror PREFIX --to URL --promote`"
+        "this prefix is a copy of another site or of a backup; nothing changed, so write at its source, with a new client if \
+         the sites have switched"
     )]
     IsCopy,
     /// Format 7. For a [`PatchedPut`](crate::PatchedPut). It was not applied, and says nothing of other attempts.

@@ -12,7 +12,7 @@ use crate::{
     output::{printable, warn},
 };
 use anyhow::{Context, Result, bail, ensure};
-use oncekv_client::{Client, Entry, Error};
+use oncekv_client::{Client, Entry, Error, Scanner};
 use oncekv_command::unless_interrupted;
 use oncekv_types::Key;
 use rustix::{
@@ -20,6 +20,7 @@ use rustix::{
     io::Errno,
 };
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{
         self,
@@ -28,6 +29,9 @@ use std::{
     },
     path::Path,
 };
+
+/// A rolling restart may break one scan after another.
+const MOST_PASSES: u32 = 5;
 use walkdir::WalkDir;
 
 const REMOTE: &str = "kv:";
@@ -139,8 +143,28 @@ async fn download_file(client: &Client, key: &str, path: &Path) -> Result<Totals
     Ok(Totals { keys: 1, bytes: download.size, ..Totals::default() })
 }
 
+/// It copies one point in time, so it begins anew if its scan breaks.
 async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result<Totals> {
-    let (mut scanner, mut meter) = (client.scan(prefix).streamed_values().read_ahead().await?, Meter::new());
+    let scan = || client.scan(prefix).streamed_values().read_ahead();
+    let (mut scanner, mut written, mut passes) = (scan().await?, BTreeMap::new(), 1);
+    let mut meter = loop {
+        match save_scan(scanner, prefix, folder, |key| _ = written.insert(key, passes)).await {
+            Err(error) if passes < MOST_PASSES && matches!(error.downcast_ref(), Some(Error::ScanBroken(_))) => {
+                warn(format_args!("beginning again: {error:#}"));
+                (scanner, passes) = (scan().await.map_err(|_| error)?, passes + 1);
+            }
+            ended => break ended?,
+        }
+    };
+    for (key, _) in written.iter().filter(|(_, pass)| **pass < passes) {
+        meter.skip(format_args!("{key:?}: its file is from before the copy began again, and the key may be gone"));
+    }
+    Ok(meter.finish())
+}
+
+/// Tells `note` of each key whose file it has written.
+async fn save_scan(mut scanner: Scanner, prefix: &str, folder: &Path, mut note: impl FnMut(String)) -> Result<Meter> {
+    let mut meter = Meter::new();
     let mut next = Some(scanner.next().await?.with_context(|| format!("no key begins with {prefix:?}"))?);
     let root = fs::create_dir_all(folder).and_then(|()| File::open(folder)).context(folder.display().to_string())?;
     while let Some(Entry::Key(record, value)) = next {
@@ -155,7 +179,7 @@ async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result
                 while let Some(bytes) = scanner.next_bytes().await.with_context(stopped)? {
                     new.file.write_all(&bytes).with_context(stopped)?;
                 }
-                new.finish().map(|()| meter.count(record.size))
+                new.finish().map(|()| meter.count(record.size)).inspect(|()| note(record.key.clone()))
             }
             Some(Err(error)) => Err(error),
             None => Ok(()),
@@ -171,7 +195,7 @@ async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result
         tokio::task::yield_now().await;
         next = scanner.next().await?;
     }
-    Ok(meter.finish())
+    Ok(meter)
 }
 
 async fn create_below(root: &File, name: &str) -> io::Result<NewFile> {

@@ -61,10 +61,10 @@ fn a_copy_refuses_each_kind_of_change_and_names_the_way_out() {
         other.s3(Node::OPEN, "DELETE", "/docs", &[], b""),
     ];
     for (number, answer) in answers.iter().enumerate() {
-        assert!(answer.status == 409 && answer.text().contains("--promote"), "{number}: {}", answer.text());
+        assert!(answer.status == 409 && answer.text().contains("write at its source"), "{number}: {}", answer.text());
     }
     assert_eq!(part(b"part"), 409);
-    cluster.run("rm docs/a").fails_with("--promote");
+    cluster.run("rm docs/a").fails_with("write at its source");
 
     assert_eq!(other.send("POST", "/v1/batch", &[], br#"{"copy":"docs/a","to":"out"}"#).status, 200);
     ["rule set --all --for 1s", "backup docs/ docs.tar", "purge", "verify"]

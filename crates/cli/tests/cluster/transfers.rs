@@ -10,7 +10,10 @@ use std::{
     fs::{self, DirBuilder, File, Permissions},
     os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt, symlink},
     process::Command,
-    sync::Once,
+    sync::{
+        Once,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     time::SystemTime,
 };
 
@@ -79,13 +82,47 @@ fn an_upload_is_one_state_of_its_file() {
     assert!(cluster.run("get art").out == vec![1; LARGE_BYTES]);
 }
 
+fn is_read(line: &str) -> bool {
+    line.starts_with("GET /v1/kv/") || line.starts_with("GET /v1/scan")
+}
+
+#[test]
+fn a_broken_download_goes_on_with_the_same_value() {
+    let (relay, cluster) = Relay::with_cluster();
+    let mut film = vec![0; 2 * LARGE_BYTES];
+    rand::fill(&mut film[..]);
+    cluster.node(1).put("ada/film", film.clone());
+    let break_twice = |meanwhile: Box<dyn Fn() + Send + Sync>| {
+        let count = AtomicUsize::new(0);
+        relay.set(move |line| match is_read(line).then(|| count.fetch_add(1, Relaxed)) {
+            Some(0) => Verdict::CutAfter(3_000_000),
+            Some(1) => (meanwhile(), Verdict::CutAfter(3_000_000)).1,
+            _ => Verdict::Pass,
+        });
+    };
+    for (line, path) in [("get ada/film film", "film"), ("cp -r kv:ada local", "local/film")] {
+        break_twice(Box::new(|| {}));
+        cluster.run(&format!("{line} --endpoint {}", relay.url)).text();
+        assert!(fs::read(cluster.path(path)).unwrap() == film, "{line}");
+    }
+    let port = cluster.port;
+    break_twice(Box::new(move || {
+        _ = crate::http::exchange(port, "PUT", "/v1/kv/ada/film", &[], &vec![1; 2 * LARGE_BYTES])
+    }));
+    cluster.run(&format!("get ada/film mixed --endpoint {}", relay.url)).fails_with("broke off");
+}
+
 #[test]
 fn a_broken_download_leaves_the_old_file() {
     let (relay, cluster) = Relay::with_cluster();
     cluster.node(1).put("ada/film", vec![1; LARGE_BYTES]);
-    relay.set(|_| Verdict::CutAfter(3_000_000));
     cluster.write("local/film", "old");
     for line in ["get ada/film local/film", "cp kv:ada/film local/film", "cp kv:ada/film local", "cp -r kv:ada local"] {
+        let has_broken = AtomicBool::new(false);
+        relay.set(move |line| match is_read(line) && has_broken.swap(true, Relaxed) {
+            true => Verdict::Answer(403, serde_json::json!({ "error": "forbidden" })),
+            false => Verdict::CutAfter(3_000_000),
+        });
         cluster.run(&format!("{line} --endpoint {}", relay.url)).fails_with("broke off");
         assert!(fs::read(cluster.path("local/film")).unwrap() == b"old", "{line}");
         assert_eq!(names(&cluster, "local"), ["film"]);

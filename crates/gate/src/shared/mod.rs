@@ -79,6 +79,8 @@ struct Spell<C> {
     waited: Duration,
     /// Since when the client has been sending, or waiting, and has been sent nothing.
     mute_since: Option<Instant>,
+    /// When it last looked for answers to break off.
+    shed_at: Option<Instant>,
     /// When it last had a call, or bytes.
     busy_at: Instant,
     alarm: Alarm,
@@ -152,8 +154,8 @@ impl Gate {
 impl<C> Spell<C> {
     fn new(is_warm: bool, waited: Duration) -> Self {
         let read_bytes = if is_warm { WARM_READ_BYTES } else { HEADER_BYTES + MAX_HEAD_BYTES };
-        let (input, calls, fed, spare_links, mute_since, alarm) = Default::default();
-        Self { input, read_bytes, calls, fed, spare_links, waited, mute_since, busy_at: Instant::now(), alarm }
+        let (input, calls, fed, spare_links, mute_since, shed_at, alarm) = Default::default();
+        Self { input, read_bytes, calls, fed, spare_links, waited, mute_since, shed_at, busy_at: Instant::now(), alarm }
     }
 
     fn is_warm(&self) -> bool {
@@ -291,6 +293,13 @@ impl<'a> Session<'a> {
         let is_due = spell.mute_since.is_some_and(|since| since.elapsed() >= HEARTBEAT);
         if is_due || self.account.owes_much() {
             wire.grant(&self.account);
+        }
+        let excess = self.gate.seats.excess(spell.calls.len());
+        if excess > 0 && spell.shed_at.is_none_or(|at| at.elapsed() >= HEARTBEAT / 2) {
+            spell.shed_at = Some(Instant::now());
+            if wire.give_up_stalled(excess) {
+                return Ok(true);
+            }
         }
         if wire.poll_flush(cx)?.is_ready() && wire.wake_writers() {
             return Ok(true);

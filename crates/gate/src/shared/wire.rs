@@ -14,7 +14,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
     task::{Context, Poll, Waker, ready},
 };
-use tokio::io::AsyncWrite;
+use tokio::{io::AsyncWrite, time::Instant};
 
 /// The longest frame, and so the most that is copied of any answer at once.
 const WARM_FRAME_BYTES: usize = 64 << 10;
@@ -23,6 +23,8 @@ const COLD_FRAME_BYTES: usize = 8 << 10;
 const FRAMES_AT_ONCE: usize = 32;
 /// So many of the calls that wait are woken whenever the socket has taken everything.
 const WOKEN_AT_ONCE: usize = 4;
+/// An answer may wait this long for its client, however few seats are free.
+const STALL: std::time::Duration = std::time::Duration::from_secs(2);
 
 pub struct Wire<'a, S> {
     pub socket: Socket<'a, S>,
@@ -47,6 +49,8 @@ struct Open {
     is_given_up: bool,
     is_in_line: bool,
     writer: Option<Waker>,
+    /// Since when none of its answer could be sent.
+    stalled_since: Option<Instant>,
 }
 
 /// Why a call can't write now.
@@ -127,7 +131,10 @@ impl<'a, S> Wire<'a, S> {
             return Err(Malformed("too many calls are open"));
         }
         let credit_bytes = ANSWER_WINDOW_BYTES;
-        self.open.insert(id, Open { link, credit_bytes, is_given_up: false, is_in_line: false, writer: None });
+        self.open.insert(
+            id,
+            Open { link, credit_bytes, is_given_up: false, is_in_line: false, writer: None, stalled_since: None },
+        );
         Ok(())
     }
 
@@ -144,6 +151,13 @@ impl<'a, S> Wire<'a, S> {
 
     pub fn give_up(&mut self, id: u32) {
         self.open.get_mut(&id).into_iter().for_each(Open::give_up);
+    }
+
+    /// Breaks off up to `count` answers that have stood still for long, and returns whether there were any.
+    pub fn give_up_stalled(&mut self, count: usize) -> bool {
+        let now = Instant::now();
+        let is_stalled = |call: &&mut Open| !call.is_given_up && call.stalled_since.is_some_and(|at| now - at >= STALL);
+        self.open.values_mut().filter(is_stalled).take(count).map(Open::give_up).count() > 0
     }
 
     /// The connection has ended.
@@ -248,8 +262,10 @@ impl<S: AsyncWrite + Unpin> Wire<'_, S> {
         let call = self.open.get_mut(&id).expect("it was just found");
         call.credit_bytes -= sent_bytes;
         if sent_bytes > 0 {
+            call.stalled_since = None;
             return Ok(Ok(sent_bytes));
         }
+        call.stalled_since.get_or_insert_with(Instant::now);
         call.writer = Some(writer.clone());
         if credit_bytes > 0 && !std::mem::replace(&mut call.is_in_line, true) {
             self.writers.push_back(id);

@@ -12,7 +12,7 @@ use crate::{
     error::failed,
     policy::Policy,
 };
-use oncekv_access::{Access, Records, Registry};
+use oncekv_access::{Access, Grant, Records, Registry};
 use oncekv_gate::Gate;
 use oncekv_service::Service;
 use oncekv_types::{LATEST_UNIX_MS, MAX_VALUE_BYTES, ReceiptOptions};
@@ -83,6 +83,13 @@ fn mend(buckets: &mut Records<BucketRecord>) {
 
 fn size_bytes(buckets: &Records<BucketRecord>) -> usize {
     serde_json::to_vec(buckets).expect("records have text keys").len()
+}
+
+fn under<'a>(
+    buckets: &'a Records<BucketRecord>,
+    caller: &Grant,
+) -> impl Iterator<Item = (&'a String, &'a BucketRecord)> {
+    buckets.iter().filter(|(name, _)| name.starts_with(&caller.prefix) || caller.prefix.strip_suffix('/') == Some(name))
 }
 
 /// Lets an edit of the registry fail in S3's terms.
@@ -175,12 +182,15 @@ impl Catalog {
         }
     }
 
-    pub async fn create(&self, name: &str, once: Option<&str>) -> S3Result {
+    pub async fn create(&self, caller: &Grant, name: &str, once: Option<&str>) -> S3Result {
         let record = BucketRecord { created_unix_ms: self.gate.clocks().unix_ms, ..BucketRecord::default() };
         self.change(once, |buckets| {
             buckets.entry(name.into()).or_insert_with(|| record.clone());
             if buckets.len() > MAX_BUCKETS {
                 return Err(s3_error!(TooManyBuckets, "a cluster holds at most {MAX_BUCKETS} buckets"));
+            }
+            if !caller.has_share(under(buckets, caller).count(), buckets.len(), MAX_BUCKETS) {
+                return Err(s3_error!(TooManyBuckets, "this key's buckets would leave too few for others"));
             }
             Ok(())
         })
@@ -234,12 +244,21 @@ impl Catalog {
     }
 
     /// Changes its CORS rules or its policy, and returns once that holds on every node.
-    pub async fn set(&self, name: &str, once: Option<&str>, set: impl Fn(&mut BucketRecord)) -> S3Result {
+    pub async fn set(
+        &self,
+        caller: &Grant,
+        name: &str,
+        once: Option<&str>,
+        set: impl Fn(&mut BucketRecord),
+    ) -> S3Result {
         self.change(once, |buckets| {
             let before_bytes = size_bytes(buckets);
             set(buckets.get_mut(name).ok_or_else(no_such_bucket)?);
-            if size_bytes(buckets) > MAX_BYTES_WITH_RULES.max(before_bytes) {
-                let message = format!("all buckets' rules and policies may take {MAX_BYTES_WITH_RULES} bytes");
+            let own = Records::from_iter(under(buckets, caller).map(|(name, it)| (name.clone(), it.clone())));
+            let (bytes, most) = (size_bytes(buckets), MAX_BYTES_WITH_RULES);
+            if bytes > before_bytes && (bytes > most || !caller.has_share(size_bytes(&own), bytes, most)) {
+                let message =
+                    format!("all buckets' rules and policies may take {most} bytes, and this key only a share");
                 return Err(s3_error!(InvalidRequest, "{message}"));
             }
             Ok(())

@@ -97,6 +97,7 @@ impl Call<'_> {
         if body.declared_bytes().is_some_and(|bytes| bytes <= PIECE_BYTES as u64) {
             let (bytes, _reservation, digests) =
                 large.watching(large.gather(oncekv_types::MAX_VALUE_BYTES, body, digests)).await.map_err(refusal)?;
+            self.store.gate.note_pieces(&upload.object(), bytes.len() as u64);
             return Ok((Part::Small { value: Value::new(bytes), _reservation }, digests));
         }
         let bundle = self.bundle(upload, record).await?;

@@ -60,7 +60,10 @@ impl Target {
     }
 
     fn kept_refusal(&self, first: &FirstWrite) -> Option<S3Error> {
-        let answer = first.answer.as_ref().filter(|_| first.outcome == Outcome::Unchanged);
+        let answer = first
+            .answer
+            .as_ref()
+            .filter(|it| first.outcome == Outcome::Unchanged && !it.starts_with(crate::tags::NAMES));
         if first.outcome.or_error().is_err() || answer.is_some_and(|answer| answer == TOO_MANY_VERSIONS) {
             return Some(failed(Error::TooManyVersions));
         }

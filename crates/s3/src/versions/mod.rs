@@ -62,7 +62,7 @@ impl Call<'_> {
             _ => return Err(s3_error!(MalformedXML, "the status is Enabled or Suspended")),
         };
         let set = |rules: &mut BucketRules| rules.versioning = Some(versioning);
-        self.change_rules(role, &input.bucket, format!("{versioning:?}"), set).await?;
+        self.change_rules(role, &input.bucket, format!("{versioning:?}"), false, set).await?;
         Ok(S3Response::new(PutBucketVersioningOutput {}))
     }
 

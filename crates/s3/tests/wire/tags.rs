@@ -45,3 +45,31 @@ async fn tagging_undoes_no_put_that_comes_in_between() {
         assert_eq!(server.get("/docs/a").await.body, round);
     }
 }
+
+#[tokio::test]
+async fn a_retry_names_the_version_that_its_first_attempt_did() {
+    let server = Server::open().await;
+    server.set_versioning("Enabled").await;
+    let id = |answer: crate::client::Answer| answer.header("x-amz-version-id").map(String::from);
+    let first = id(server.put("/docs/a", "first").await).unwrap();
+    for _ in 0..2 {
+        for call in ["new", "same"] {
+            assert_eq!(id(tag(&server, "v").call(call).send().await).as_ref(), Some(&first), "{call}");
+        }
+        server.put("/docs/a", "later").await;
+    }
+}
+
+#[tokio::test]
+async fn a_stored_tag_that_xml_cannot_have_is_shown_with_a_replacement() {
+    use oncekv_service::{Request, Service};
+    use oncekv_types::{Change, Condition, Key, TAGS, Value, Write};
+    let (server, attributes) = (Server::open().await, [(TAGS.into(), "k=a%EF%BF%BF".into())].into_iter().collect());
+    let put = Change::Put { value: Value::default(), attributes, modified_unix_ms: None, guard: None };
+    server
+        .store
+        .call(Request::Write(Write::new(Key::user("docs/a").unwrap(), put, Condition::default())))
+        .await
+        .unwrap();
+    assert_eq!(value(&server).await.unwrap(), "a\u{fffd}");
+}

@@ -1,0 +1,46 @@
+//! No tenant fills a table that all share.
+
+use crate::client::Server;
+use oncekv_access::{Credentials, KeySpec, Role};
+
+async fn owner(server: &Server, prefix: &str) -> Credentials {
+    let (_, admin) = server.access.look_up(&server.admin.as_ref().unwrap().id).await.unwrap();
+    let (name, prefix) = (prefix.into(), prefix.into());
+    let spec = KeySpec { name, role: Role::Owner, prefix, bulk: false, expires_in_seconds: None };
+    server.access.create_key(&admin, spec).await.unwrap().1
+}
+
+/// Ada gives one bucket after another this setting, until that is refused. Bob must still be able to.
+async fn crowd_out(setting: &str, body: String) {
+    let server = Server::start(Some(Credentials::generate()), None).await;
+    let set = async |key: &Credentials, bucket: &str| {
+        assert_eq!(server.request("PUT", &format!("/{bucket}")).signed_by(key).send().await.outcome(), "200");
+        server.request("PUT", &format!("/{bucket}?{setting}=")).signed_by(key).body(&*body).send().await.outcome()
+    };
+    let (ada, mut count) = (owner(&server, "ada-").await, 0);
+    while set(&ada, &format!("ada-{count}")).await == "200" {
+        count += 1;
+    }
+    assert!(count > 2, "{count}");
+    assert_eq!(set(&owner(&server, "bob-").await, "bob-docs").await, "200");
+}
+
+#[tokio::test]
+async fn one_owner_s_lifecycles_leave_room_for_another_s() {
+    let rule = |number| {
+        let filter = format!("<Filter><Prefix>{number:0900}</Prefix></Filter>");
+        format!("<Rule><Status>Enabled</Status>{filter}<Expiration><Days>30</Days></Expiration></Rule>")
+    };
+    let rules = String::from_iter((0..200).map(rule));
+    crowd_out("lifecycle", format!("<LifecycleConfiguration>{rules}</LifecycleConfiguration>")).await;
+}
+
+#[tokio::test]
+async fn one_tenant_s_cors_rules_leave_room_for_another_s() {
+    let rule = |number| {
+        let origin = format!("<AllowedOrigin>https://{number:0500}.example</AllowedOrigin>");
+        format!("<CORSRule><AllowedMethod>GET</AllowedMethod>{origin}</CORSRule>")
+    };
+    let rules = String::from_iter((0..100).map(rule));
+    crowd_out("cors", format!("<CORSConfiguration>{rules}</CORSConfiguration>")).await;
+}
