@@ -30,6 +30,8 @@ pub enum Reason {
     PutsJustRefused,
     LostOutcomes,
     UndoneRules,
+    /// No majority of clocks agrees, so writes that start an expiry are refused.
+    DisputedClocks,
     /// A node that is up can make no new connection.
     ExpiredCertificate,
     /// Two nodes that are up can't reach each other.
@@ -73,6 +75,7 @@ impl ClusterStatus {
             (Reason::PutsJustRefused, any_up(|it| it.front_ends.requests.out_of_space > 0)),
             (Reason::LostOutcomes, self.ranges_with_lost_outcomes() > 0),
             (Reason::UndoneRules, self.has_undone_rules()),
+            (Reason::DisputedClocks, any_up(|it| it.has_disputed_clocks.is_some())),
             (Reason::ExpiredCertificate, any_up(|it| it.front_ends.has_expired_certificate())),
             (Reason::BrokenLink, any_up(|it| it.apart_from.is_some())),
             // Even with no values on it, the node has lost its room.

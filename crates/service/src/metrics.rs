@@ -85,6 +85,10 @@ pub struct NodeMetrics {
     #[n(25)]
     #[serde(skip)]
     pub lacks_values_only_in: Option<Vec<RangeId>>,
+    /// Set while a range that it leads refuses writes that start an expiry, since no majority of clocks agrees.
+    #[n(29)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub has_disputed_clocks: Option<bool>,
     /// Set while nothing expires by a rule, since no admin has confirmed the rules after `recover`.
     #[n(30)]
     #[serde(skip_serializing_if = "Option::is_none")]

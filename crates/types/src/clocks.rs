@@ -33,6 +33,11 @@ impl Clocks {
         if by_earliest == by_latest { Ok(by_latest) } else { Err(Error::Unavailable) }
     }
 
+    /// Whether enough have been read, and they differ too much.
+    pub fn are_disputed(self) -> bool {
+        self.doubt_ms.is_some() && self.agreed_unix_ms().is_err()
+    }
+
     /// For a date from which an expiry counts.
     pub fn agreed_unix_ms(self) -> Result<u64, Error> {
         let [earliest, latest] = self.bounds_unix_ms()?;

@@ -62,6 +62,10 @@ impl Findings {
             let step = "check `oncekv rule show`, `oncekv key list`, and the buckets' lifecycles and policies; then `oncekv rule confirm`";
             findings.add(problem.into(), Some(step.into()));
         }
+        if status.reasons().any(|reason| reason == oncekv_service::Reason::DisputedClocks) {
+            let problem = "No majority of the nodes' clocks agrees, so writes that start an expiry get 503";
+            findings.add(problem.into(), Some("check how each node keeps its time, such as by NTP".into()));
+        }
         if status.has_undone_rules() {
             let problem =
                 "Some ranges take no writes, since `recover` has undone a change of their rules or versioning";

@@ -81,6 +81,7 @@ fn verdict(status: &ClusterStatus) -> String {
             format!("{} of {ranges} refuse writes that have an idempotency key", status.ranges_with_lost_outcomes())
         }
         Reason::UndoneRules => format!("{ranges}; some refuse writes until the rules are confirmed"),
+        Reason::DisputedClocks => format!("{ranges}; writes that start an expiry are refused"),
         Reason::ExpiredCertificate => format!("{ranges}; a certificate has expired"),
         Reason::BrokenLink => format!("{ranges}; a link between nodes is broken"),
         Reason::DriveNeedsOperator | Reason::DriveStarting => accept_but("not every drive is up"),

@@ -231,7 +231,7 @@ fn a_target_refuses_clients_writes_and_changes_of_rules_until_it_is_promoted() {
     put(&source, "a", "first");
     mirror(&source, &target, "--once").text();
     for command in ["put b", "put --append a", "rm a", "mv a b", "rule set a --expire 1s"] {
-        target.pipe(b"own", command).fails_with("--promote");
+        target.pipe(b"own", command).fails_with("write at its source");
     }
     assert_equal(&source, &target);
     assert!(target.run("status").text().contains("s behind its source"));

@@ -51,7 +51,7 @@ fn a_standby_has_the_rows_and_rules_of_each_backup_and_takes_writes_once_it_is_p
     assert_eq!(follow(&source, &standby, "3/ --since 2.tar --part-size 1B").json()["destroyed"], 7);
     assert_eq!(rows(&standby), rows(&source));
 
-    standby.run("rm old").fails_with("--promote");
+    standby.run("rm old").fails_with("write at its source");
     standby.run(&format!("restore {}", source.path("3/").display())).fails_with("give --standby");
     standby.run(&format!("restore {} --into new/", source.path("1.tar").display())).fails_with("is a copy");
     promote(&standby);

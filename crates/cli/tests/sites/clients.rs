@@ -132,7 +132,7 @@ impl World {
         until("a busy node takes the write", || {
             let answer = exchange(self.sites[site].cluster.port, method, path, &headers, body.as_bytes());
             let is_done = match is_refused {
-                true => answer.status == 409 && answer.text().contains("--promote"),
+                true => answer.status == 409 && answer.text().contains("write at its source"),
                 false => answer.status < 300 || (is_repeated && answer.status == 404),
             };
             assert!(is_done || [429, 503, 504].contains(&answer.status), "{} {}", answer.status, answer.text());

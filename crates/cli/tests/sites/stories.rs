@@ -133,7 +133,7 @@ fn undo_a_drill(first: &str, drill: &str, second: &str) {
     let [source, standby] = sites();
     tell(&source, first);
     update(&source, &standby, "1.tar");
-    ["rm a", "rule set a --history"].iter().for_each(|step| standby.run(step).fails_with("--promote"));
+    ["rm a", "rule set a --history"].iter().for_each(|step| standby.run(step).fails_with("write at its source"));
     tell(&standby, &format!("mirror '' --to {} --promote; {drill}", standby.endpoint()));
     tell(&source, &format!("{second}; backup '' 2.tar --since 1.tar"));
     let own = read(&standby);

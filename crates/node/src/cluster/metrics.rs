@@ -120,6 +120,9 @@ impl Metrics {
                     .filter(|_| replicas.iter().any(|own| crate::writes::rules::has_deadlines(own, env))),
                 has_unconfirmed_rules: revived_rules::may_be_unconfirmed(env).then_some(true),
                 has_undone_rules: replicas.iter().any(is_held).then_some(true),
+                has_disputed_clocks: (replicas.iter().filter(|own| own.group().is_leader()))
+                    .any(|own| env.clocks([own.range()].into_iter()).are_disputed())
+                    .then_some(true),
                 apart_from: env.peers.apart_from(),
                 clock_error_seconds: Some(env.clock_error_seconds()).filter(|&seconds| seconds != 0),
                 lossy_links: env.peers.lossy_links(),

@@ -176,3 +176,24 @@ fn after_a_failover_a_save_on_a_base_that_all_have_needs_no_check() {
         assert_eq!(checks.get(), 0);
     });
 }
+
+#[test]
+fn a_large_batch_of_edits_applies_beside_a_dead_node() {
+    let mut shape = Shape::default();
+    shape.conditions.delay = oncekv_sim::ms(20)..oncekv_sim::ms(21);
+    tell(shape, |cluster| {
+        let [leader, _, dead] = members(cluster, "k");
+        cluster.script.orders = Some(Vec::new());
+        cluster.kill(dead);
+        time_to_write(cluster, leader, "k");
+        let mut operations = Vec::new();
+        for name in (0..300).map(|number| format!("front-{number}")) {
+            let write = cluster.save_draft(&name, Some(4000));
+            let text = write.change.body().unwrap().bytes().clone();
+            let saved = version(cluster.call(leader, Request::Write(write)));
+            let edit = cluster.edit(&name, saved, &text, 10).0;
+            operations.push(cluster.batched(edit));
+        }
+        crate::batches::applied(cluster.call(leader, crate::batches::batch(operations)));
+    });
+}

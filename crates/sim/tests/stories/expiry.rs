@@ -235,6 +235,18 @@ fn a_leader_that_knows_only_its_own_clock_and_a_fast_one_dates_nothing_that_expi
 }
 
 #[test]
+fn a_cluster_whose_clocks_are_tied_is_not_healthy_and_says_why() {
+    tell(Shape { nodes: 4, founders: 4, ..Shape::default() }, |cluster| {
+        (0..2).for_each(|node| cluster.machines[node].wall_skew_ms = 120_000);
+        cluster.sleep(secs(10));
+        let status = cluster.status(0).unwrap();
+        assert_eq!(Vec::from_iter(status.reasons()), [oncekv_service::Reason::DisputedClocks]);
+        cluster.machines[0].wall_skew_ms = 0;
+        cluster.wait_until_healthy();
+    });
+}
+
+#[test]
 fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left_alone() {
     tell(Shape::default(), |cluster| {
         let rule = |prefix: &str, newer_noncurrent| Lifecycle {

@@ -15,6 +15,7 @@ pub fn metrics() -> NodeMetrics {
         lacks_values_only_in: None,
         has_unconfirmed_rules: None,
         has_undone_rules: None,
+        has_disputed_clocks: None,
         expiry_lag_seconds: None,
         client_bytes_total: None,
         waited_us_total: None,

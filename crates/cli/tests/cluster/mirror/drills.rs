@@ -24,7 +24,7 @@ fn a_drill_leaves_no_version_twice_and_none_that_the_source_destroys_later() {
     save_each(&source, &target, "docs/a", &["redacted"]);
     assert_eq!(history(&target.node(1), ""), ["docs/a=redacted", "docs/a=secret"]);
     destroy(&source, "docs/a", 1);
-    target.run(&format!("rm docs/a --version {secret}")).fails_with("--promote");
+    target.run(&format!("rm docs/a --version {secret}")).fails_with("write at its source");
     save_each(&source, &target, "docs/a", &["later"]);
     assert_eq!(target.node(1).get(&format!("/v1/kv/docs/a?version={secret}")).status, 404);
     assert_equal(&source, &target);

@@ -13,6 +13,11 @@ use oncekv_replication::{Action, BatchCommand, BatchPhase, Put, WriteCommand};
 use oncekv_storage::MOST_OWNERS;
 use oncekv_types::{ClusterTime, Error, Form, Key, Limit, NodeId, Outcome, RangeId, Term, Value, Version};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Prepare, Reply, Section};
+use std::time::Duration;
+
+const CHECKS_AT_ONCE: usize = 64;
+/// After this, whole values are quicker.
+const CHECKS_WITHIN: Duration = Duration::from_secs(2);
 
 /// What all of a section's entries have in common.
 pub struct Proposer {
@@ -196,12 +201,11 @@ impl Leader {
         clauses: &mut [Clause],
         claimed: &mut Claimed<'_>,
     ) -> Served<Option<Vec<Entry>>> {
+        if !self.may_extend_all(proposer.range, clauses).await? {
+            return Ok(None);
+        }
         let mut entries = Vec::new();
         for clause in clauses.iter_mut().filter(|clause| clause.extended().is_some()) {
-            let record = self.cx.env(|env| env.store.look_up_to_replace(&clause.key))?;
-            if !self.editor.may_extend(proposer.range, &clause.key, record.as_deref()).await {
-                return Ok(None);
-            }
             let (deed, (staged, _)) = (clause.deed.clone(), self.take_staged(proposer, clause)?);
             claimed.keys.push(staged.clone());
             let stage = Clause { operation: clause.operation, read: clause.read, deed, ..Clause::new(staged.clone()) };
@@ -209,6 +213,24 @@ impl Leader {
             entries.push((self.cx.env(|env| env.unique()), WriteCommand::new(staged, action), None));
         }
         Ok(Some(entries))
+    }
+
+    /// While a member lags, each base takes a round trip and a read.
+    async fn may_extend_all(&self, range: RangeId, clauses: &[Clause]) -> Served<bool> {
+        let extended = Vec::from_iter(clauses.iter().filter(|clause| clause.extended().is_some()));
+        let deadline = self.cx.now() + CHECKS_WITHIN;
+        for some in extended.chunks(CHECKS_AT_ONCE) {
+            let checks = join_all(some.iter().map(|clause| self.may_extend(range, &clause.key)));
+            if self.cx.now() >= deadline || checks.await.into_iter().collect::<Served<Vec<_>>>()?.contains(&false) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn may_extend(&self, range: RangeId, key: &Key) -> Served<bool> {
+        let record = self.cx.env(|env| env.store.look_up_to_replace(key))?;
+        Ok(self.editor.may_extend(range, key, record.as_deref()).await)
     }
 
     pub(super) fn check_staged(&self, key: &Key, fate: Option<Fate>) -> Served<()> {
