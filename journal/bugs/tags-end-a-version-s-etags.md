@@ -6,4 +6,6 @@
 
 **Cause.** `retag` in `s3/src/tags.rs` puts the value under a fresh version, which doesn't continue the old one as `Version::brought_back` does. `Selector::matches` in `types/src/versions.rs` then knows only that version and the first.
 
-**Open.** `cases/tags-end-a-version-s-etags.py` shows it.
+**Fix.** From format 8, a change of tags gives its value a version that continues the old ones, as bringing a version back does.
+
+**Tests.** `a_version_is_found_under_each_etag_though_its_tags_have_changed`.

@@ -6,4 +6,6 @@
 
 **Cause.** `retag` in `s3/src/tags.rs` checks the size with `attributes::for_copy`, which leaves out what a copy drops. That includes rclone's two notes on a value from the HTTP API, and any `x-amz-checksum-` attribute, and those may have any size. It then writes all the attributes, and no leader checks their size. `check_storable` in `backup/src/check.rs` and a mirror's target do check it.
 
-**Open.** `cases/tags-make-a-backup-unrestorable.py` shows it.
+**Fix.** Tags are refused unless all that is written fits. Restores and mirrors take up to 16 KiB of attributes, which covers whatever release 0.7.0 let through.
+
+**Tests.** `tags_take_no_value_past_the_limit_on_attributes` and `a_value_that_release_0_7_0_let_past_that_limit_is_restored_and_mirrored`.

@@ -6,4 +6,6 @@
 
 **Cause.** `invite` in `s3/src/lib.rs` adds `Vary` before the request is admitted, and only for a bucket with rules.
 
-**Open.** `cases/vary-shows-strangers-a-bucket.py` shows it.
+**Fix.** Every refusal has that header.
+
+**Tests.** `a_refusal_does_not_show_that_a_bucket_has_cors_rules`.

@@ -39,7 +39,8 @@ pub(crate) struct Checked {
 /// Whether a node will take the value under `key`.
 pub(crate) fn check_storable(key: &str, mut saved: Saved, size: u64) -> Result<()> {
     saved.take_parts();
-    ensure!(saved.attributes_fit(), "{key:?} has more attributes than a value may have");
+    let attributes = oncekv_types::Attributes::from_iter(saved.attributes);
+    ensure!(attributes.could_be_stored(), "{key:?} has more attributes than a value may have");
     Key::user(key).with_context(|| format!("{key:?}"))?;
     ensure!(size <= MAX_OBJECT_BYTES, "{key:?} is larger than the 1 TiB that a value may have");
     Ok(())

@@ -198,7 +198,10 @@ pub fn checked_attributes(
     }
     attributes.extend(expiry);
     let attributes = Attributes::from_iter(attributes);
-    check_size(&attributes).map(|()| attributes)
+    if restoring == Restoring::No || !attributes.could_be_stored() {
+        check_size(&attributes)?;
+    }
+    Ok(attributes)
 }
 
 fn check_size(attributes: &Attributes) -> Result<(), String> {

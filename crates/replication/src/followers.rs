@@ -108,7 +108,8 @@ impl Followers {
         raft.range().members.iter().any(|&Member { node, role, .. }| {
             let throttles = |follower: &Follower| match role {
                 Role::Learner { .. } => {
-                    follower.learning.throttles_writes(around.tick()) && self.current_state(raft, node).is_none()
+                    let is_late = follower.learning.throttles_writes(around.tick());
+                    is_late && self.current_state(raft, node).is_none() && !around.is_slow(node)
                 }
                 _ if role.votes() => {
                     follower.lag.throttles_writes(raft.matched(node), around.tick()) && !around.is_outpaced(node)

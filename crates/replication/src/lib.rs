@@ -77,6 +77,10 @@ pub trait Surroundings {
     fn is_excused(&self, _: NodeId) -> bool {
         false
     }
+    /// Whether placement has named it as far slower than the others.
+    fn is_slow(&self, _: NodeId) -> bool {
+        false
+    }
     /// Whether writes need not wait for it: it is catching up, or placement moves the replicas that it can't keep up with.
     fn is_outpaced(&self, _: NodeId) -> bool {
         false

@@ -183,6 +183,8 @@ impl S3 {
             *response.body_mut() = xml.into();
         }
         response.headers_mut().insert("x-amz-request-id", id.try_into().expect("an id is plain text"));
+        // A refusal must not show which buckets have rules.
+        cors.extend(response.status().is_client_error().then(cors::vary));
         response.headers_mut().extend(cors);
         if skips_continue {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));

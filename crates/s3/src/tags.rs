@@ -170,6 +170,10 @@ impl Call<'_> {
             if tags.count().is_some() {
                 // They must leave it small enough to be copied.
                 crate::attributes::for_copy(&Item { attributes: attributes.clone(), ..item.clone() })?;
+                // A copy leaves some attributes out, which this write keeps.
+                if !attributes.fit() {
+                    return Err(s3_error!(MetadataTooLarge, "the object's attributes leave no room for these tags"));
+                }
             }
             let access = &self.store.access;
             let rule_since = match item.stamped.is_some_and(|it| it.rules.is_some()) || access.has_expiries() {
@@ -178,7 +182,8 @@ impl Call<'_> {
             };
             let date = GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date(), rule_since };
             let is_suspended = item.id() == VersionId::Null;
-            let keep = Keep { restores: Some(item.first_version()), is_suspended, ..Keep::default() };
+            let continues = self.store.gate.format() >= oncekv_types::Format::EIGHTH;
+            let keep = Keep { restores: Some(item.first_version()), is_suspended, continues, ..Keep::default() };
             let write = |value, attributes, guard| {
                 let put = Change::Put { value, attributes, modified_unix_ms: Some(date), guard };
                 let mut write = Try { keep: Some(keep.into()), ..Try::new(put, Condition::version(item.version)) };

@@ -61,8 +61,16 @@ impl Attributes {
 
     /// Whether a value may have them. An expiry's text doesn't count, as the value's leader [writes](crate::fix_expiry) that anew.
     pub fn fit(&self) -> bool {
-        let expiry_bytes = self.get(crate::EXPIRES).map_or(0, |text| text.len().min(crate::expiry_in(0).len()));
-        self.text_bytes() - expiry_bytes <= MAX_ATTRIBUTE_BYTES
+        self.counted_bytes() <= MAX_ATTRIBUTE_BYTES
+    }
+
+    /// Whether a restore or a mirror may bring them. Release 0.7.0 let tags come on top of a full set.
+    pub fn could_be_stored(&self) -> bool {
+        self.counted_bytes() <= 2 * MAX_ATTRIBUTE_BYTES
+    }
+
+    fn counted_bytes(&self) -> usize {
+        self.text_bytes() - self.get(crate::EXPIRES).map_or(0, |text| text.len().min(crate::expiry_in(0).len()))
     }
 
     fn encoded(&self) -> &[u8] {

@@ -324,15 +324,6 @@ impl Item {
         Ok(decoder.decode::<Option<Stamped>>()?.unwrap_or_default().stamp)
     }
 
-    /// Whether puts and edits could have made it. Check one from outside before any work is done on it.
-    pub fn is_within_limits(&self, blob: &Value) -> bool {
-        let fingerprints = [self.fingerprint, self.formed_fingerprint(), blob.fingerprint()];
-        fingerprints.iter().all(|it| it.size_bytes as usize <= MAX_VALUE_BYTES)
-            && self.tail_bytes() <= crate::MAX_TAIL_BYTES
-            && self.modified_unix_ms <= crate::LATEST_UNIX_MS
-            && self.attributes.fit()
-    }
-
     /// That of the value which the form and the blobs give. Unless it has a tail or has been moved, that is the item's own.
     pub fn formed_version(&self) -> Version {
         self.tail.as_ref().map(|tail| tail.version).or_else(|| self.stamped?.origin).unwrap_or(self.version)

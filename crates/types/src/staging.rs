@@ -117,7 +117,7 @@ impl Stage {
         let is_sound = |row: &Row| {
             row.replaced_unix_ms.is_some() == self.order.is_some()
                 && row.replaced_unix_ms.max(Some(row.modified_unix_ms)) <= Some(LATEST_UNIX_MS)
-                && row.attributes.fit()
+                && row.attributes.could_be_stored()
                 && !row.attributes.contains_key(PIECES)
                 && (!is_marker || row.size_bytes == 0)
         };

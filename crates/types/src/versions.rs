@@ -47,6 +47,10 @@ pub struct Keep {
     #[cbor(n(4), default, skip_if = "std::ops::Not::not")]
     #[serde(skip)]
     pub is_expiry: bool,
+    /// Format 8. It puts the current value again, whose versions the new one [continues](Version::continues).
+    #[cbor(n(5), default, skip_if = "std::ops::Not::not")]
+    #[serde(skip)]
+    pub continues: bool,
 }
 
 impl Keep {

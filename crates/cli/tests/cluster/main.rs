@@ -48,6 +48,7 @@ mod routes;
 mod rules;
 mod scans;
 mod standby;
+mod tags;
 mod tar_archives;
 mod transfers;
 mod unreadable;

@@ -174,6 +174,12 @@ impl Applying<'_> {
                 self.time.iter().for_each(|time| item.mark_own_date(keep, time.unix_ms));
                 self.inherit_mark(&mut item, old.map(|old| &old.item));
                 write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
+                if let Some((old, stamped)) =
+                    old.filter(|_| keep.is_some_and(|it| it.continues)).zip(item.stamped.as_mut())
+                {
+                    // Its blob keeps the name of its entry.
+                    (stamped.origin, item.version) = (Some(version), old.item.version.brought_back(version));
+                }
             }
         }
         let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms, is_kept };

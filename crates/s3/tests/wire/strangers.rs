@@ -55,3 +55,15 @@ async fn a_key_is_shown_only_the_lifecycle_rules_that_bear_on_its_prefix() {
     assert!(shown.matches("<Rule>").count() == 2 && !shown.contains("bob"), "{shown}");
     assert_eq!(server.get("/docs?lifecycle=").await.body.matches("<Rule>").count(), 3);
 }
+
+#[tokio::test]
+async fn a_refusal_does_not_show_that_a_bucket_has_cors_rules() {
+    let server = with_a_public_object().await;
+    let rule =
+        "<CORSRule><AllowedOrigin>https://app.example</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule>";
+    let set = server.put("/docs?cors=", &format!("<CORSConfiguration>{rule}</CORSConfiguration>")).await;
+    assert_eq!(set.outcome(), "200");
+    let real = server.request("GET", "/docs/any").send_as_it_is().await;
+    let absent = server.request("GET", "/unknown/any").send_as_it_is().await;
+    assert_eq!((real.outcome(), real.header("vary")), (absent.outcome(), absent.header("vary")));
+}

@@ -83,3 +83,10 @@ fn a_scan_of_the_versions_of_some_keys() {
     });
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn a_change_of_tags_in_format_8() {
+    let mut golden = Golden::default();
+    golden.record(Keep { continues: true, ..Keep::default() });
+    insta::assert_snapshot!(golden);
+}

@@ -65,6 +65,28 @@ fn writes_wait_for_a_learner_that_is_somewhat_slower_than_the_voters() {
 }
 
 #[test]
+fn no_write_waits_for_a_learner_on_a_slow_node() {
+    tell(roomy(), |cluster| {
+        let [_, leaves, new] = cast(cluster);
+        begin_move(cluster, leaves, new);
+        cluster.machines[new].cap_disk(Some(DISK_BYTES_PER_S / 8));
+        let (leader, began, mut slowest) = (members(cluster, "k")[0], cluster.now, ms(0));
+        let mut open = Vec::new();
+        for number in 0..1000 {
+            let write = cluster.write(&Load::key(number % 4), Some(40_000));
+            open.push((cluster.submit(leader, Request::Write(write)), cluster.now));
+            cluster.sleep(ms(20));
+            open.retain(|&(id, _)| cluster.answer(id).is_none());
+            let waits = open.iter().filter(|(_, at)| *at > began + secs(12)).map(|(_, at)| cluster.now - *at);
+            slowest = waits.fold(slowest, Duration::max);
+        }
+        assert!(range(cluster).is_learner(cluster.id(new)), "{:?}", range(cluster));
+        assert!(slowest < ms(200), "{slowest:?}");
+        cluster.machines[new].cap_disk(None);
+    });
+}
+
+#[test]
 fn a_learner_that_never_comes_near_is_given_up() {
     tell(Shape::default(), |cluster| {
         let [_, leaves, new] = cast(cluster);
