@@ -138,7 +138,8 @@ export class Transport {
       // Another request may have moved on already.
       if (this.current === node && !isFinal && !isMisdated) this.current = (node + 1) % this.endpoints.length;
       // A gateway that drops the cluster's name may drop the idempotency key too.
-      const isHopeless = isFinal || status === 507 || ((isWrite || call.asksTime) && isFalseSuccess) || isLongHead(cause);
+      const isHopeless =
+        isFinal || status === 507 || ((isWrite || call.asksTime) && isFalseSuccess) || isLongHead(cause);
       if (isHopeless || isLast() || (call.asksTime && this.clock.isSet)) {
         const message = cause instanceof Error ? cause.message : String(cause);
         const advice = this.hasMetOtherCluster ? `; ${MAKE_ANEW}` : "";
@@ -165,7 +166,10 @@ export class Transport {
   private askCluster(node: number): void {
     if (this.isAskingCluster) return;
     this.isAskingCluster = true;
-    void fetch(`${this.endpoints[node]!}/healthz`, { cache: "no-store", signal: AbortSignal.timeout(FIRST_PATIENCE_MS) })
+    void fetch(`${this.endpoints[node]!}/healthz`, {
+      cache: "no-store",
+      signal: AbortSignal.timeout(FIRST_PATIENCE_MS),
+    })
       .then((response) => (this.noteCluster(response.headers), response.text()))
       .catch(() => {})
       .finally(() => (this.isAskingCluster = false));

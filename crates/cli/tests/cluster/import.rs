@@ -26,7 +26,7 @@ use std::{
 use ureq::http::Request;
 
 /// The path begins within the bucket `docs`.
-fn try_s3(site: &Cluster, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
+pub fn try_s3(site: &Cluster, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
     let (port, path, (key_id, secret)) = (site.node(1).s3_port(), format!("/docs{path}"), Node::OPEN);
     let request = Request::builder().method(method).uri(format!("http://127.0.0.1:{port}{path}"));
     let (mut head, ()) = request.body(()).unwrap().into_parts();

@@ -6,15 +6,10 @@ use crate::{
     mirror::mirror,
 };
 
-fn tag(node: Node, value: &str) -> Answer {
+fn tag(cluster: &Cluster, value: &str) -> Answer {
     let tags = String::from_iter((0..10).map(|number| format!("<Tag><Key>{number}</Key><Value>{value}</Value></Tag>")));
-    node.s3(
-        Node::OPEN,
-        "PUT",
-        "/docs/a?tagging=",
-        &[],
-        format!("<Tagging><TagSet>{tags}</TagSet></Tagging>").as_bytes(),
-    )
+    let body = format!("<Tagging><TagSet>{tags}</TagSet></Tagging>");
+    crate::import::try_s3(cluster, "PUT", "/a?tagging=", &[], body.as_bytes())
 }
 
 fn with_bucket() -> Cluster {
@@ -27,7 +22,7 @@ fn with_bucket() -> Cluster {
 fn tags_take_no_value_past_the_limit_on_attributes() {
     let (cluster, attributes) = (with_bucket(), format!("x-amz-meta-mtime={}", "1".repeat(8000)));
     assert_eq!(cluster.node(1).send("PUT", "/v1/kv/docs/a", &[("Oncekv-Attributes", &attributes)], b"a").status, 200);
-    assert!(tag(cluster.node(1), &"v".repeat(200)).text().contains("MetadataTooLarge"));
+    assert!(tag(&cluster, &"v".repeat(200)).text().contains("MetadataTooLarge"));
 }
 
 #[test]
@@ -61,7 +56,7 @@ fn a_version_is_found_under_each_etag_though_its_tags_have_changed() {
     };
     let mut etags = vec![etag(node.send("PUT", "/v1/kv/docs/a", &[], b"a plan")), overwrite_and_undo()];
     for value in ["one", "two"] {
-        assert_eq!(tag(node, value).status, 200);
+        assert_eq!(tag(&cluster, value).status, 200);
         etags.push(etag(node.get("/v1/kv/docs/a")));
     }
     etags.push(overwrite_and_undo());

@@ -191,7 +191,7 @@ fn a_large_batch_of_edits_applies_beside_a_dead_node() {
             let write = cluster.save_draft(&name, Some(4000));
             let text = write.change.body().unwrap().bytes().clone();
             let saved = version(cluster.call(leader, Request::Write(write)));
-            let edit = cluster.edit(&name, saved, &text, 10).0;
+            let edit = cluster.edit(&name, saved, &text, 20).0;
             operations.push(cluster.batched(edit));
         }
         crate::batches::applied(cluster.call(leader, crate::batches::batch(operations)));
