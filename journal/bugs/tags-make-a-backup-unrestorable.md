@@ -6,4 +6,6 @@
 
 **Cause.** `retag` in `s3/src/tags.rs` checks the size with `attributes::for_copy`, which leaves out what a copy drops. That includes rclone's two notes on a value from the HTTP API, and any `x-amz-checksum-` attribute, and those may have any size. It then writes all the attributes, and no leader checks their size. `check_storable` in `backup/src/check.rs` and a mirror's target do check it.
 
+A copy of a large object onto itself can pass the limit too. `copy` in `s3/src/write.rs` checks the new metadata, and then adds all the derived attributes of an exact put.
+
 **Open.** `cases/tags-make-a-backup-unrestorable.py` shows it.

@@ -1,0 +1,9 @@
+# A put with a date ahead makes a backup unrestorable
+
+**Found by** the round's second check of clients, beside [the same harm from tags](tags-make-a-backup-unrestorable.md).
+
+**How it showed.** A `read-write` key for one folder made an exact put with 8,192 bytes of attributes and a date that lay ahead. The stored value had more. `restore` then refused the whole cluster's backup, also with `--partial`.
+
+**Cause.** `GivenDate::at_most` in `types/src/rules.rs` writes `oncekv-put-unix-ms` anew, with 15 digits, after the front end has checked the size. An exact put may have sent a shorter one.
+
+**Open.** `cases/dated-put-makes-a-backup-unrestorable.py` shows it.
