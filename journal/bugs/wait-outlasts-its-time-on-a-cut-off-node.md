@@ -10,4 +10,4 @@
 
 **Cost.** An outage of over 4 s just then makes the reader ask again from its old point.
 
-**Test.** `a_later_scan_that_is_cut_off_amid_its_changes_breaks_off_at_the_wait_s_time`.
+**Test.** `a_later_scan_that_is_cut_off_amid_its_changes_breaks_off_at_the_wait_s_time`, seen to fail.

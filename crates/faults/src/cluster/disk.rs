@@ -19,6 +19,28 @@ pub enum FileSystem {
     Xfs,
 }
 
+/// It holds up a device's reads and not its writes, which nothing below a loop device can.
+const READ_THROTTLE: &str = "/sys/fs/cgroup/blkio/blkio.throttle.read_bps_device";
+
+/// Until it is dropped, a disk gives one byte a second.
+pub struct HungReads {
+    device: String,
+}
+
+impl HungReads {
+    pub fn are_possible() -> bool {
+        Path::new(READ_THROTTLE).exists()
+    }
+}
+
+impl Drop for HungReads {
+    fn drop(&mut self) {
+        if let Err(error) = fs::write(READ_THROTTLE, format!("{} 0", self.device)) {
+            eprintln!("the reads of device {} still hang: {error}", self.device);
+        }
+    }
+}
+
 pub struct Disk {
     pub device: Device,
     image: PathBuf,
@@ -59,6 +81,14 @@ impl Disk {
             ensure!(devices.is_empty(), "a mount namespace that was made meanwhile may hold {devices}");
             Ok(())
         })
+    }
+
+    pub fn hang_reads(&self) -> Result<HungReads> {
+        let number = rustix::fs::stat(&self.folder)?.st_dev;
+        ensure!(self.mounted.get(), "{} is not mounted", self.folder.display());
+        let device = format!("{}:{}", rustix::fs::major(number), rustix::fs::minor(number));
+        fs::write(READ_THROTTLE, format!("{device} 1")).context("this needs the blkio controller of cgroup v1")?;
+        Ok(HungReads { device })
     }
 
     /// After the device has lost power: forgets all that the kernel had cached, and has the file system recover.

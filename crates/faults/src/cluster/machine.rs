@@ -1,6 +1,10 @@
 //! What can be done to a node's power, device and clock.
 
-use super::{Cluster, clock, disk::Disk, name};
+use super::{
+    Cluster, clock,
+    disk::{Disk, HungReads},
+    name,
+};
 use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rustix::process::Signal;
@@ -13,6 +17,10 @@ impl Cluster {
 
     pub fn set_stalled(&self, node: usize, stalled: bool) -> Result<()> {
         self.disk(node).map(|disk| disk.device.set_stalled(stalled))
+    }
+
+    pub fn hang_reads(&self, node: usize) -> Result<HungReads> {
+        self.disk(node)?.hang_reads()
     }
 
     pub fn sync_disk(&self, node: usize) -> Result<()> {

@@ -10,7 +10,7 @@ mod network;
 mod sockets;
 mod successor;
 
-pub use disk::FileSystem;
+pub use disk::{FileSystem, HungReads};
 
 use crate::{Access, Bench, client::Endpoint, output_of, points::PointRisks, record::Record};
 use anyhow::{Context, Result, bail, ensure};

@@ -54,6 +54,13 @@ impl Trial {
         self.cluster.set_stalled(node, false)
     }
 
+    pub(super) fn hang_reads(&mut self, node: usize) -> Result<()> {
+        self.say(format_args!("  hang the reads of {}", name(node)));
+        let _hung = self.cluster.hang_reads(node)?;
+        // A hang of reads takes up to 3 s to count as a stall.
+        self.linger().and_then(|()| self.linger())
+    }
+
     /// The process lives to meet the errors, and keeps its witness.
     pub(super) fn fail_disk(&mut self, node: usize) -> Result<()> {
         self.cluster.set_stalled(node, true)?;

@@ -66,6 +66,8 @@ pub enum Fault {
     PowerCut,
     /// A node's disk stops answering for a while. Needs --disks
     StallDisk,
+    /// A node's disk goes on writing, and reads nothing for a while. Needs --disks, and cgroup v1
+    HangReads,
     /// A node's disk loses its cache and fails every request, until it is mounted again. Needs --disks
     FailDisk,
     /// The time of day jumps on some nodes. Needs --faketime
@@ -102,6 +104,7 @@ impl Fault {
     pub fn possible(bench: &Bench) -> Vec<Self> {
         let possible = |fault: &Self| match fault {
             Self::PowerCut | Self::StallDisk | Self::FailDisk => bench.disks.is_some(),
+            Self::HangReads => bench.disks.is_some() && crate::cluster::HungReads::are_possible(),
             Self::WrongClock => bench.faketime.is_some(),
             _ => bench.drives || !fault.is_of_a_drive(),
         };
@@ -328,6 +331,7 @@ impl Nemesis {
             Fault::Purge => trial.purge(node),
             Fault::PowerCut => trial.power_cuts(),
             Fault::StallDisk => trial.stall_disk(node),
+            Fault::HangReads => trial.hang_reads(node),
             Fault::FailDisk => {
                 self.wound = Some(Wound::Loss);
                 trial.fail_disk(node)
