@@ -35,7 +35,8 @@ const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 const isSaved = () => !pending && area.value === savedText;
 
 async function save() {
-  pending ??= { text: area.value, idempotencyKey: crypto.randomUUID() };
+  // Pages that are not served over TLS have no `randomUUID`.
+  pending ??= { text: area.value, idempotencyKey: crypto.getRandomValues(new BigUint64Array(2)).join("-") };
   const { text, idempotencyKey } = pending;
   const create = (name) =>
     client.put(name, text, {

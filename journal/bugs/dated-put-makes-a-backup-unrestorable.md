@@ -6,4 +6,6 @@
 
 **Cause.** `GivenDate::at_most` in `types/src/rules.rs` writes `oncekv-put-unix-ms` anew, with 15 digits, after the front end has checked the size. An exact put may have sent a shorter one.
 
-**Open.** `cases/dated-put-makes-a-backup-unrestorable.py` shows it.
+**Fix.** What a restore takes doesn't count the text that a leader writes anew. S3 also checks every put just as it is sent to the store, which covers a copy of a large object onto itself.
+
+**Tests.** `the_most_that_an_exact_put_may_have_is_restored_though_its_leader_lengthens_its_time`.

@@ -6,4 +6,6 @@
 
 **Cause.** `add_holders` in `large/src/holders.rs` lists a move's new name beside the old one, and the version that is kept under the old name stays a holder.
 
-**Open.** `cases/shared-pieces-stop-a-folder-s-move.py` shows it.
+**Fix.** A batch that only moves may take a value to 2,000 names. So every copy can be moved at least once under a history rule, and any number of times without one. The manual says what counts.
+
+**Tests.** `only_keys_that_have_a_value_or_still_may_get_it_count_towards_its_most_copies`, which now moves them all.

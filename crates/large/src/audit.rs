@@ -135,7 +135,8 @@ impl Store {
         let Some(Summary { bundle, .. }) = Summary::of(&item) else { return Ok(Finding::Whole) };
         let holder = key.client_key();
         if self.record(bundle).await?.is_some_and(|found| found.record.keys().all(|listed| *listed != holder)) {
-            self.add_holders(bundle, &[(holder.clone(), holder)], &layout::new_keep_alive()).await?;
+            self.add_holders(bundle, &[(holder.clone(), holder)], &layout::new_keep_alive(), 2 * crate::MAX_HOLDERS)
+                .await?;
         }
         match self.find_pieces(&item, manifest, checked, until).await? {
             // The pieces of a value that has been replaced meanwhile may go.

@@ -95,7 +95,8 @@ impl Large {
         if pairs.is_empty() {
             return Ok(None);
         }
-        let sharing = self.share(pairs).await?;
+        let only_moves = !batch.operations.iter().any(|it| matches!(it.action, Action::Copy(_)));
+        let sharing = self.share(pairs, only_moves).await?;
         for operation in &mut batch.operations {
             if let Action::Copy(source) | Action::Move(source) = &mut operation.action {
                 source.shared = sharing.versions.get(&source.key).copied();

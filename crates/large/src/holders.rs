@@ -18,7 +18,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_types::{Attributes, Condition, Error, Key, ScanEntry, Span, Version};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// So a record has about 1 MiB at most.
+/// A move may take a record to twice this, as under a history rule both of its names stay. So one has about 2 MiB at most.
 pub const MAX_HOLDERS: usize = 1000;
 pub(crate) const LOOKUPS_AT_ONCE: usize = 32;
 const PIECES_AT_ONCE: usize = 2;
@@ -49,7 +49,7 @@ impl Drop for Sharing {
 
 impl Large {
     /// Format 5. Lets each pair's second key have the manifest that its first has now.
-    pub async fn share(&self, pairs: Vec<(Key, Key)>) -> Result<Sharing, ShareError> {
+    pub async fn share(&self, pairs: Vec<(Key, Key)>, only_moves: bool) -> Result<Sharing, ShareError> {
         let store = &self.store;
         // Each attempt has a key of its own, as one that failed may still land, and must not bring a keeper back.
         let begin = || async {
@@ -70,8 +70,9 @@ impl Large {
                 by_bundle.entry(bundle).or_default().push((from.client_key(), to));
             }
         }
+        let most = if only_moves { 2 * MAX_HOLDERS } else { MAX_HOLDERS };
         let add = |(bundle, pairs): (_, Vec<_>)| async move {
-            let has_room = patiently(PATIENCE, || store.add_holders(bundle, &pairs, keeper)).await?;
+            let has_room = patiently(PATIENCE, || store.add_holders(bundle, &pairs, keeper, most)).await?;
             has_room.then_some(()).ok_or(ShareError::TooMany)
         };
         stream::iter(by_bundle).map(add).buffer_unordered(BUNDLES_AT_ONCE).try_collect::<()>().await?;
@@ -127,6 +128,7 @@ impl Store {
         bundle: BundleId,
         pairs: &[(Key, Key)],
         keeper: &Key,
+        most: usize,
     ) -> Result<bool, Error> {
         let holder = |key: &Key| Holder { key: key.clone(), keeper: keeper.clone() };
         loop {
@@ -144,10 +146,10 @@ impl Store {
                 self.settle(bundle, &record, item.version).await?;
                 continue;
             }
-            if record.holders.len() + pairs.len() > MAX_HOLDERS {
+            if record.holders.len() + pairs.len() > most {
                 record = self.without_former_holders(bundle, record).await?;
             }
-            if record.holders.len() + pairs.len() > MAX_HOLDERS {
+            if record.holders.len() + pairs.len() > most {
                 return Ok(false);
             }
             for (from, to) in pairs {

@@ -79,13 +79,17 @@ impl Address {
         self.path.splitn(3, '/').nth(2).is_some_and(|name| !name.is_empty())
     }
 
-    /// A proxy's name is fine, unless it begins with that of a bucket.
-    pub async fn refuse_if_ambiguous(&self, store: &Store) -> S3Result {
+    /// A proxy's name is fine, unless it begins with that of a bucket which the caller may know of.
+    pub async fn refuse_if_ambiguous(&self, store: &Store, grant: Option<&oncekv_access::Grant>) -> S3Result {
         let Some(host) = self.unknown_host.as_deref().filter(|host| host.contains('.')) else { return Ok(()) };
         // This loads the list of buckets, if the node has only just started.
         store.buckets.find(self.bucket().unwrap_or_default()).await?;
         let mut starts = host.match_indices('.').map(|(dot, _)| &host[..dot]);
-        starts.find(|start| store.buckets.cached(start).is_some()).map_or(Ok(()), |bucket| Err(ambiguous(host, bucket)))
+        let may_mean = |name: &&str| {
+            let may_see = |has_policy| grant.map_or(has_policy, |grant| grant.overlaps(&crate::call::span(name, "")));
+            store.buckets.cached(name).is_some_and(|bucket| may_see(bucket.policy.is_some()))
+        };
+        starts.find(may_mean).map_or(Ok(()), |bucket| Err(ambiguous(host, bucket)))
     }
 }
 

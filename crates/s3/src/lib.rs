@@ -216,7 +216,8 @@ impl S3 {
         match self.signatures.check(request, &address, self.store.gate.time_of_day()).await? {
             Checked::Refused(answer) => Ok(answer),
             Checked::Right(request) => {
-                address.refuse_if_ambiguous(&self.store).await?;
+                let grant = request.extensions().get::<Signed>().and_then(|signed| signed.grant.clone());
+                address.refuse_if_ambiguous(&self.store, grant.as_ref()).await?;
                 self.serve(request, &address).await
             }
         }
@@ -229,7 +230,7 @@ impl S3 {
         request.extensions_mut().insert(Signed { grant: None, trailers: None });
         let answer = self.serve(request, address).await?;
         if !matches!(answer.status().as_u16(), 400 | 403 | 501) {
-            address.refuse_if_ambiguous(&self.store).await?;
+            address.refuse_if_ambiguous(&self.store, None).await?;
         }
         Ok(answer)
     }

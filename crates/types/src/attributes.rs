@@ -64,9 +64,12 @@ impl Attributes {
         self.counted_bytes() <= MAX_ATTRIBUTE_BYTES
     }
 
-    /// Whether a restore or a mirror may bring them. Release 0.7.0 let tags come on top of a full set.
+    /// Whether a restore or a mirror may bring them, which holds for every value. Release 0.7.0 let tags come on top of a full set.
     pub fn could_be_stored(&self) -> bool {
-        self.counted_bytes() <= 2 * MAX_ATTRIBUTE_BYTES
+        // A leader may write this one anew, too.
+        let put_bytes = self.get(crate::PUT_AT).map_or(0, |text| text.len().min(crate::put_now_for(u64::MAX).len()));
+        let own_bytes = self.get(crate::PIECES).map_or(0, |text| crate::PIECES.len() + text.len());
+        self.counted_bytes() - put_bytes - own_bytes <= 2 * MAX_ATTRIBUTE_BYTES
     }
 
     fn counted_bytes(&self) -> usize {

@@ -65,3 +65,18 @@ fn a_version_is_found_under_each_etag_though_its_tags_have_changed() {
         assert_eq!(node.get(&format!("/v1/kv/docs/a?version={etag}")).text(), "a plan");
     }
 }
+
+#[test]
+fn the_most_that_an_exact_put_may_have_is_restored_though_its_leader_lengthens_its_time() {
+    let source = with_bucket();
+    let is_taken = |size: &usize| {
+        let attributes = format!("oncekv-put-unix-ms=1/4102444800000&a={}", "1".repeat(*size));
+        let ahead = ("Oncekv-Modified", "2100-01-01T00:00:00Z");
+        let headers = [("Oncekv-Attributes", &*attributes), ("Oncekv-Restore", "true"), ahead];
+        source.node(1).send("PUT", "/v1/kv/docs/a", &headers, b"a").status == 200
+    };
+    let sizes = Vec::from_iter(0..20_000);
+    assert!(is_taken(&(sizes.partition_point(is_taken) - 1)));
+    source.run("backup '' all.tar").text();
+    source.run("check-backup all.tar").text();
+}

@@ -20,7 +20,7 @@ impl Process {
     }
 
     async fn share(&self, from: &str, to: &str) -> (Sharing, Change) {
-        (self.large.share(vec![(named(from), named(to))]).await.unwrap(), self.as_it_is(&named(from)).await)
+        (self.large.share(vec![(named(from), named(to))], false).await.unwrap(), self.as_it_is(&named(from)).await)
     }
 
     async fn copy(&self, from: &str, to: &str) {
@@ -181,9 +181,12 @@ async fn an_audit_lists_a_key_again_that_a_recovery_has_brought_back() {
 #[tokio::test(start_paused = true)]
 async fn only_keys_that_have_a_value_or_still_may_get_it_count_towards_its_most_copies() {
     let (node, _) = Process::alone().with_a_value().await;
-    let many = node.large.share((0..MAX_HOLDERS).map(|it| (key(), named(&it.to_string()))).collect()).await.unwrap();
-    let one_more = async || node.large.share(vec![(key(), named("more"))]).await.err();
+    let many =
+        node.large.share((0..MAX_HOLDERS).map(|it| (key(), named(&it.to_string()))).collect(), false).await.unwrap();
+    let one_more = async || node.large.share(vec![(key(), named("more"))], false).await.err();
     assert_eq!(one_more().await, Some(ShareError::TooMany));
+    let moves = (0..MAX_HOLDERS).map(|it| (key(), named(&format!("moved {it}")))).collect();
+    drop(node.large.share(moves, true).await.expect("each copy can be moved"));
     drop(many);
     pass(1).await;
     assert_eq!(one_more().await, None);

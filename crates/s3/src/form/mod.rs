@@ -88,7 +88,7 @@ impl S3 {
                 ));
             }
             let name = match &**field {
-                "redirect" | "success_action_redirect" => encode(file.name()?),
+                "redirect" | "success_action_redirect" | TAGGING => encode(file.name()?),
                 "tagging" => file.name()?.replace('&', "&amp;").replace('<', "&lt;"),
                 _ => file.name()?.into(),
             };
@@ -102,7 +102,7 @@ impl S3 {
         caller.remark(format!("a form for {:?}", &name[..name.floor_char_boundary(MAX_KEY_BYTES)]));
         let sizes = Policy::parse(&fields["policy"])?.check(bucket, &fields, self.access.clocks().await)?;
         let redirect = redirect(&fields)?;
-        address.refuse_if_ambiguous(&self.store).await?;
+        address.refuse_if_ambiguous(&self.store, Some(&grant)).await?;
 
         let (location, path) = (location(&head.uri, &name), format!("/{bucket}/{}", encode(&name)));
         let mut headers = as_headers(&fields)?;

@@ -227,6 +227,9 @@ impl Target {
     }
 
     pub async fn write(&self, Try { change, condition, options, keep }: Try) -> S3Result<Outcome> {
+        if matches!(&change, Change::Put { attributes, .. } if !attributes.could_be_stored()) {
+            return Err(s3_error!(MetadataTooLarge, "the object's other attributes leave no room for these"));
+        }
         let idempotency_key = self.large.idempotency_key();
         let tells_if_kept = matches!(change, Change::Put { .. }) && self.key.is_in(Space::User);
         let options = ReceiptOptions { lasts_long: true, is_late: self.is_late, tells_if_kept, ..options };

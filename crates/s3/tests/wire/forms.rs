@@ -113,6 +113,12 @@ async fn the_file_s_name_is_escaped_in_a_redirect_and_in_tags() {
     let answer = form.send_as_it_is().await;
     assert!(answer.header("location").is_some_and(|url| url.contains("?f=Q%26A%201&")), "{answer:?}");
     assert_eq!(server.get("/docs/in/a?tagging=").await.element("Value"), Some("Q&amp;A 1"));
+
+    let conditions = format!(r#"{USUAL},["starts-with","$x-amz-tagging",""]"#);
+    let fields = [("key", "in/b"), ("x-amz-tagging", "f=${filename}"), ("file", "text")];
+    let form = self::form(&server, &policy(60, &conditions), &fields).tamper(|body| body.replace("f.txt", "Q&A 1"));
+    assert_eq!(form.send_as_it_is().await.outcome(), "204");
+    assert_eq!(server.get("/docs/in/b?tagging=").await.element("Value"), Some("Q&amp;A 1"));
 }
 
 #[tokio::test]

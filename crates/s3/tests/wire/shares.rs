@@ -1,4 +1,4 @@
-//! No tenant fills a table that all share.
+//! No tenant fills a table that all share, or learns what others have in it.
 
 use crate::client::Server;
 use oncekv_access::{Credentials, KeySpec, Role};
@@ -43,4 +43,15 @@ async fn one_tenant_s_cors_rules_leave_room_for_another_s() {
     };
     let rules = String::from_iter((0..100).map(rule));
     crowd_out("cors", format!("<CORSConfiguration>{rules}</CORSConfiguration>")).await;
+}
+
+#[tokio::test]
+async fn a_tenant_learns_no_name_of_another_s_bucket_from_its_host() {
+    let server = Server::start(Some(Credentials::generate()), None).await;
+    let ada = owner(&server, "ada-").await;
+    assert_eq!(server.request("PUT", "/ada-docs").signed_by(&ada).send().await.outcome(), "200");
+    for (host, status) in [("docs.example", "404"), ("other.example", "404"), ("ada-docs.example", "400")] {
+        let outcome = server.request("GET", "/ada-docs/a").header("host", host).signed_by(&ada).send().await.outcome();
+        assert!(outcome.starts_with(status), "{host}: {outcome}");
+    }
 }
