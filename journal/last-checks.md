@@ -142,7 +142,6 @@ which may not be on record by then, and exits as the manual says. That happened 
 ## Leads that nobody has traced
 
 - Of 0.7.0: seed 9006051, [above](#the-last-checks-of-070).
-- Once, a batch copied a value into a prefix across ranges, both keys were deleted, and a scan of the old folder was open. `purge --prefix` said OK, and left the value.
 - A run of recoveries failed with "unannounced loss" (seed 1270, before later changes moved the seeds). Erased versions seemed to bring back an old value, which the check doesn't model.
 - Once `recover` refused the code of its own preview, 5 s after a node's start.
 - By reading: a point that is cut short also weakens a mirror's check for a rollback of some of its source's ranges. And `recover` of only the source's system range lets a mirror replace the target's last good rules and policies.

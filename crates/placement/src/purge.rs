@@ -37,7 +37,7 @@ pub enum Beyond {
     Nothing,
     /// A bound outlasts the record of any move.
     Bounds,
-    /// Some moves may have no record.
+    /// Some moves may have no record. A copy may also have got one as two puts.
     BoundsAndPieces,
 }
 
@@ -47,6 +47,7 @@ struct Moves {
     /// Those into the prefix from outside, then those to their old names, and so on.
     rounds: Vec<Vec<MoveName>>,
     may_have_any: bool,
+    may_be_installed: bool,
     /// Until then, some may have left no record.
     unrecorded_up_to: Option<Stamp>,
 }
@@ -93,22 +94,18 @@ pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Re
     let mut outcome = Outcome::default();
     let found = match &prefix {
         Some(prefix) if carrier.has_moves() => find_moves(carrier, prefix).await,
-        Some(_) => Ok(Moves { rounds: Vec::new(), may_have_any: true, unrecorded_up_to: Some(Stamp(u64::MAX)) }),
+        Some(_) => Ok(Moves { may_have_any: true, unrecorded_up_to: Some(Stamp(u64::MAX)), ..Moves::default() }),
         None => Ok(Moves::default()),
     };
     let (moves, failure) = found.map_or_else(|reason| (Moves::default(), Some(reason)), |moves| (moves, None));
     let beyond = match moves.may_have_any {
-        _ if moves.unrecorded_up_to.is_some() => Beyond::BoundsAndPieces,
+        _ if moves.may_be_installed || moves.unrecorded_up_to.is_some() => Beyond::BoundsAndPieces,
         true => Beyond::Bounds,
         false => Beyond::Nothing,
     };
     outcome.problems.extend(carrier.collect_pieces(beyond).await.err().map(Problem::Pieces));
-    drop_bases(carrier, prefix.as_ref(), &moves, &mut outcome).await?;
     outcome.problems.extend(failure.map(Problem::OldNames));
-    // The next purge must find the old names again, if this one may leave any.
-    if outcome.problems.is_empty() {
-        outcome.problems.extend(erase_moves(carrier, moves.rounds).await.err().map(Problem::OldNames));
-    }
+    drop_bases(carrier, prefix.as_ref(), &moves, &mut outcome).await?;
     // Given a prefix, release 0.6.0 leaves other keys' outdated rows in the index.
     let covered = prefix.filter(|_| carrier.has_moves());
     // A node that joins meanwhile may copy names before any other node knows of the purge. Later ones are told of it.
@@ -174,7 +171,8 @@ async fn list_moves(
         let answers = carrier.ask(asked.iter().cloned().map(request).collect()).await;
         for ((_, end), answer) in asked.into_iter().zip(answers) {
             let (names, next) = match answer? {
-                Response::Moves { names, next, has_taken_values, unrecorded_up_to } => {
+                Response::Moves { names, next, has_taken_values, unrecorded_up_to, has_installed_values } => {
+                    moves.may_be_installed |= has_installed_values;
                     moves.may_have_any |= has_taken_values;
                     moves.unrecorded_up_to = moves.unrecorded_up_to.max(unrecorded_up_to);
                     (names, next)
@@ -189,7 +187,7 @@ async fn list_moves(
 }
 
 /// The earliest go first, so that a purge which is cut short leaves the way to the rest.
-async fn erase_moves(carrier: &mut impl Carrier, rounds: Vec<Vec<MoveName>>) -> Result<(), String> {
+async fn erase_moves(carrier: &mut impl Carrier, rounds: &[Vec<MoveName>]) -> Result<(), String> {
     for mut left in rounds.iter().rev().map(Vec::as_slice) {
         while !left.is_empty() {
             let request = Request::EraseMoves(left[..left.len().min(MOVES_AT_ONCE)].to_vec());
@@ -224,7 +222,8 @@ async fn drop_bases(
         let spans = wanted.iter().flat_map(|wanted| ranges.iter().map(|span| span.intersection(wanted)));
         Vec::from_iter(spans.filter(|span| !span.is_empty()))
     };
-    let step = |is_covered, names_up_to| move |span| Request::PurgeStep { span, is_covered, names_up_to };
+    let step =
+        |is_covered, names_up_to| move |span| Request::PurgeStep { span, is_covered, names_up_to, keeps_moves: false };
     carrier.show("storing deltas whole".into());
     let Some(prefix) = prefix else {
         walk(carrier, by_range(vec![Span::all()]), at_once, step(true, None), outcome).await;
@@ -232,9 +231,16 @@ async fn drop_bases(
     };
     // The parts of an upload have left receipts that name its object.
     let named = common_prefix(moves).into_iter().chain([prefix.clone()]).flat_map(|it| carrier.spans_of(&it));
+    walk(carrier, by_range(named.collect()), at_once, step(true, None), outcome).await;
+    // The records into the prefix lead this purge to the old names, and those out of it lead other prefixes' purges there. So they go
+    // in that order, and stay if any such name may.
+    if outcome.problems.is_empty() {
+        outcome.problems.extend(erase_moves(carrier, &moves.rounds).await.err().map(Problem::OldNames));
+    }
+    let keeps_moves = !outcome.problems.is_empty();
+    let covered = |span| Request::PurgeStep { span, is_covered: true, names_up_to: None, keeps_moves };
     // The covered spans come first, or a base could leave them for a key that the walk over all has passed.
-    let covered = by_range(named.chain(keys_under(prefix)).collect());
-    walk(carrier, covered, at_once, step(true, None), outcome).await;
+    walk(carrier, by_range(keys_under(prefix)), at_once, covered, outcome).await;
     let (left, all) = (outcome.left, by_range(vec![Span::prefix(Key::new(Space::User, ""))]));
     let with_names_left = walk(carrier, all, at_once, step(false, moves.unrecorded_up_to), outcome).await;
     if moves.unrecorded_up_to.is_some() {

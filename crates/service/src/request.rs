@@ -207,6 +207,10 @@ pub enum Request {
         #[n(2)]
         #[serde(default, skip_serializing_if = "Option::is_none")]
         names_up_to: Option<oncekv_types::Stamp>,
+        /// It leaves the records of moves from a covered span, since they lead to names that are still to be erased. Release 0.7.0 ignores it.
+        #[cbor(n(3), default, skip_if = "is_unset")]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        keeps_moves: bool,
     },
     /// Format 7. `Moves`: the first of those to these targets, from `first` on and with old names before `end`.
     #[n(56)]
@@ -458,6 +462,10 @@ pub enum Response {
         /// A move from the range may lack its record, and have left names up to then.
         #[n(3)]
         unrecorded_up_to: Option<oncekv_types::Stamp>,
+        /// Some of the values that it has taken may have come from a mirror or a restore. Release 0.7.0 doesn't say.
+        #[cbor(n(4), default, skip_if = "is_unset")]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_installed_values: bool,
     },
     #[n(70)]
     DirtyBundles(#[n(0)] oncekv_types::DirtyBundles),
@@ -603,4 +611,9 @@ pub trait Service: Send + Sync + 'static {
     ) -> std::pin::Pin<Box<dyn Future<Output = Answer> + Send>> {
         self.call(request)
     }
+}
+
+/// In a variant, the derived code passes a field by a second reference.
+fn is_unset(flag: &bool) -> bool {
+    !flag
 }

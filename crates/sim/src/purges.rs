@@ -6,7 +6,8 @@ use oncekv_placement::purge::{self, Beyond, Carrier, Nodes, Outcome};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Key, Space, Span};
 
-struct Simulated<'a>(&'a mut Cluster);
+/// With the test for the requests that fail.
+struct Simulated<'a>(&'a mut Cluster, &'a mut dyn FnMut(&Request) -> bool);
 
 impl Carrier for Simulated<'_> {
     /// There are no front ends here, and so no large values.
@@ -28,7 +29,8 @@ impl Carrier for Simulated<'_> {
     }
 
     async fn ask(&mut self, requests: Vec<Request>) -> Vec<Result<Response, String>> {
-        requests.into_iter().map(|request| Ok(self.0.insist(request))).collect()
+        let ask = |request| if self.1(&request) { Err("it was cut short".into()) } else { Ok(self.0.insist(request)) };
+        requests.into_iter().map(ask).collect()
     }
 
     fn show(&mut self, _: String) {}
@@ -45,8 +47,13 @@ impl Cluster {
 
     /// As the command does it. All machines must be up.
     pub fn purge(&mut self, prefix: Option<Key>) -> Outcome {
+        self.purge_failing(prefix, |_| false)
+    }
+
+    /// The same, but some of its requests fail before they reach a node.
+    pub fn purge_failing(&mut self, prefix: Option<Key>, mut fails: impl FnMut(&Request) -> bool) -> Outcome {
         let id = self.dice.within(0..=u64::MAX);
-        let outcome = purge::run(&mut Simulated(self), id, prefix).now_or_never();
+        let outcome = purge::run(&mut Simulated(self, &mut fails), id, prefix).now_or_never();
         outcome.expect("the cluster runs while it is asked").expect("this carrier never fails")
     }
 

@@ -232,7 +232,7 @@ impl Items<'_> {
     }
 
     pub fn end_loan(&mut self, Loan(slot): Loan) -> Result<()> {
-        self.give_up(&Loan::OWNER, &slot, 0, false)
+        self.give_up(&Loan::OWNER, &slot, 0)
     }
 
     /// Makes the next blob that has one owner left a plain one again. That only spares
@@ -387,9 +387,7 @@ impl Items<'_> {
 
     pub fn replace(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) -> Result<()> {
         let new = record.as_ref();
-        let has_draft = old.is_some_and(|old| old.item.keeps_earlier());
-        only_in(old, new)
-            .try_for_each(|(blob, slot)| self.give_up(key, slot, blob.fingerprint.size_bytes, has_draft))?;
+        only_in(old, new).try_for_each(|(blob, slot)| self.give_up(key, slot, blob.fingerprint.size_bytes))?;
         only_in(new, old).try_for_each(|(blob, slot)| self.take_up(key, slot, blob.fingerprint.size_bytes))?;
         self.set_record(key, old, record)
     }
@@ -414,8 +412,7 @@ impl Items<'_> {
         Ok(())
     }
 
-    /// A record that `has_draft` keeps an earlier value, which may have been another key's.
-    fn give_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32, has_draft: bool) -> Result<()> {
+    fn give_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32) -> Result<()> {
         let sharing = if slot.is_shared { self.sharing(key, slot)? } else { Vec::new() };
         if !sharing.is_empty() {
             owners::remove(self.index, owners::name_of(slot).expect("it has owners"), key);
@@ -435,9 +432,6 @@ impl Items<'_> {
                 Some(_) => self.garbage.add_owner(extent),
                 None if self.unlist(extent, key)? => self.space.detach(extent),
                 None => continue,
-            }
-            if has_draft {
-                self.garbage.suspect_owner(extent);
             }
             self.garbage.bury_live(key, extent, slot.since_batch);
         }

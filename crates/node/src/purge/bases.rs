@@ -4,6 +4,7 @@
 //! A base that is a kept version may stay. A key and its history are taken together, since items pass between the two.
 //!
 //! A base may have left the purged prefix with a move or a copy. So outside that, it looks for those that came from any other key.
+//! A copy gets a move as changes of two keys, and so can't tell. Where one has staged rows, it takes all.
 
 use super::rebase::Rebase;
 use crate::{cx::Cx, reads, recovery::ValueRepair, replicas::Fate, task::Served, writes::Leader};
@@ -33,12 +34,12 @@ pub async fn drop_bases(
     let has_histories = cx.with(|replicas, _| {
         replicas.serving(&span.start).is_none_or(|own| own.stamps().has_histories() || !own.range().span.covers(&span))
     });
-    let unmarked = cx.with(|replicas, env| {
+    let (unmarked, has_staged) = cx.with(|replicas, env| {
         let own = replicas.serving(&start).filter(|own| own.range().span.covers(&span));
         let own = own.ok_or_else(|| env.elsewhere(&start))?;
-        Served::Ok(own.stamps().may_have_unmarked_bases().then(|| own.range().clone()))
+        Served::Ok((own.stamps().may_have_unmarked_bases().then(|| own.range().clone()), own.stamps().has_staged()))
     })?;
-    let wants_all = is_covered || unmarked.is_some();
+    let wants_all = is_covered || has_staged || unmarked.is_some();
     let (view, limits) =
         cx.env(|env| (env.store.view().clone(), (50 * env.settings.step_keys, 4 * env.settings.message_bytes)));
     let Listed { bases, left, next } = cx
@@ -105,7 +106,7 @@ fn list(
         }
         let current = if first.is_in_history() { view.item(&key)? } else { Some(record) };
         let versions = versions(view, &key, current, has_histories)?;
-        // A mirror is not told whose a base was.
+        // The mirror of release 0.6.0 staged no rows.
         let is_wanted =
             |item: &Item| wants_all || item.has_moved_base() || item.stamped.is_some_and(|it| it.mirrored.is_some());
         for item in with_erased_bases(&versions).into_iter().map(|at| &versions[at].1).filter(|item| is_wanted(item)) {

@@ -31,6 +31,7 @@ pub async fn step(
     span: Span,
     is_covered: bool,
     names_up_to: Option<Stamp>,
+    keeps_moves: bool,
 ) -> Served<(Step, VersionsLeft)> {
     let part = reads::confirm(cx, &span).await?;
     let mut end = part.end.clone();
@@ -50,6 +51,7 @@ pub async fn step(
             RowKind::DirtyBundle => part.end,
             // Dropping the bases begins with a wait for these.
             RowKind::Intent => part.end,
+            RowKind::Move if keeps_moves => part.end,
             RowKind::Move => old_names::erase_moves_from(cx, router, part).await?,
             RowKind::Receipt => names::drop_names(cx, part).await?,
         };

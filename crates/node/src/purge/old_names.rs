@@ -44,7 +44,9 @@ pub async fn list_moves(cx: &Cx, first: MoveName, end: Key, targets: MoveTargets
     let last = stamps.last_unrecorded_move();
     let unrecorded_up_to = (last > Stamp(0) && (stamps.has_kept || is_recent(last))).then_some(last);
     let (found, next) = moves::list(cx, first, part.end, move |moved| targets.contains(&moved.to.key)).await?;
-    Ok(Response::Moves { names: found.iter().map(Move::name).collect(), next, has_taken_values, unrecorded_up_to })
+    let (names, has_installed_values) =
+        (found.iter().map(Move::name).collect(), has_taken_values && stamps.has_staged());
+    Ok(Response::Moves { names, next, has_taken_values, unrecorded_up_to, has_installed_values })
 }
 
 /// Serves [`oncekv_service::Request::EraseMoves`]. The records go last, so that a purge which is run again finds what is left.

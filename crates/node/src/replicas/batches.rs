@@ -225,8 +225,6 @@ impl Applying<'_> {
                     self.note_departure(key, to)?;
                 }
                 let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(key)?;
-                // A move between ranges ends with such a delete.
-                old.iter().for_each(|old| self.env.store.writable(self.replicas.custody).note_passed_on(key, old));
                 match keeping {
                     Some(keeping) => self.replace_keeping(key, old.as_deref(), None, keeping)?,
                     None => old.iter().try_for_each(|old| self.delete(key, old))?,

@@ -220,15 +220,24 @@ impl Services {
             // Purges.
             Request::DropBases(span) => hop.at(leader_of(&span.start), async move {
                 let (step, _) =
-                    purge::step(self.sources(), &self.leader, &self.unmarked, span.clone(), true, None).await?;
+                    purge::step(self.sources(), &self.leader, &self.unmarked, span.clone(), true, None, false).await?;
                 Ok(Response::Step(step))
             }),
-            Request::PurgeStep { span, is_covered, names_up_to } => hop.at(leader_of(&span.start), async move {
-                let (step, left) =
-                    purge::step(self.sources(), &self.leader, &self.unmarked, span.clone(), *is_covered, *names_up_to)
-                        .await?;
-                Ok(if names_up_to.is_some() { Response::Step(step) } else { Response::PurgeStep(step, left) })
-            }),
+            Request::PurgeStep { span, is_covered, names_up_to, keeps_moves } => {
+                hop.at(leader_of(&span.start), async move {
+                    let (step, left) = purge::step(
+                        self.sources(),
+                        &self.leader,
+                        &self.unmarked,
+                        span.clone(),
+                        *is_covered,
+                        *names_up_to,
+                        *keeps_moves,
+                    )
+                    .await?;
+                    Ok(if names_up_to.is_some() { Response::Step(step) } else { Response::PurgeStep(step, left) })
+                })
+            }
             Request::ListMoves { first, end, targets } => hop.at(reader_of(&first.from), async move {
                 purge::list_moves(cx, first.clone(), end.clone(), targets.clone()).await
             }),

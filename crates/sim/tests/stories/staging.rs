@@ -380,3 +380,20 @@ fn a_large_value_keeps_its_pieces_while_only_a_staged_row_has_it() {
         cluster.stop_servers();
     });
 }
+
+/// The source has moved the first form into the purged folder, and a similar one has taken its name.
+#[test]
+fn the_purge_of_a_copy_s_folder_erases_a_base_that_an_install_has_left_under_another_key() {
+    tell(Shape::default(), |cluster| {
+        let template: Vec<u8> = (0..50_000).map(|_| cluster.dice.within(0..=u8::MAX)).collect();
+        for (round, end) in [(1, b"her own secret"), (2, b"his own answer")] {
+            let row = made_up(round, [&template[..], end].concat(), None);
+            stage(cluster, round, &(key(&copied("inbox/form")), None), Some(&row));
+            install(cluster, round);
+            cluster.sleep(secs(1));
+        }
+        assert_eq!(cluster.holders(b"her own secret").len(), 3);
+        assert_eq!(cluster.purge(Some(key(&copied("ada/")))).problems, []);
+        assert_eq!(cluster.holders(b"her own secret"), [0; 0]);
+    });
+}

@@ -55,13 +55,6 @@ impl Garbage {
         self.pins.shared.add_owner(extent);
     }
 
-    /// For a live extent that is about to die. The purge of any prefix then waits for it, since it may be one of theirs.
-    pub fn suspect_owner(&mut self, extent: Extent) {
-        if self.pins.newest().is_some() {
-            self.pins.shared.suspect_owner(extent);
-        }
-    }
-
     /// For extents that the index never pointed at.
     pub fn bury(&mut self, extents: &[Extent]) {
         for extent in extents.iter().filter(|&&extent| self.pins.shared.bury(extent)) {

@@ -215,9 +215,10 @@ impl Pins {
         self.pins.get_max().map(|&(id, _)| id)
     }
 
-    /// Those that may keep dead bytes of these keys. An extent of any key may, if it shares a block or has passed to another key.
+    /// Those that may keep dead bytes of these keys. Any dead extent may have some: it may share a block with one of their values,
+    /// or have the same bytes after a move, a copy or an install.
     pub fn keeping(&self, scope: &crate::disk::Scope) -> Vec<PinId> {
-        let is_suspect = |it: Extent| it.own_blocks() != Some(it) || self.shared.has_died_under_several(it);
+        let is_suspect = |it: Extent| it.own_blocks() != Some(it) || !self.shared.is_live(it);
         let holds_suspect = |id| self.held.get(id).is_some_and(|held| held.extents().any(is_suspect));
         let keeping = self
             .pins

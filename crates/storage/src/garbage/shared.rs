@@ -23,11 +23,6 @@ impl SharedExtents {
         self.0.entry(extent).or_insert(Deaths { coming: 1, unburied: 0, held: 0 }).coming += 1;
     }
 
-    /// For one that is about to die, and may have come from a key that has long given it up.
-    pub fn suspect_owner(&mut self, extent: Extent) {
-        self.0.entry(extent).or_insert(Deaths { coming: 1, unburied: 0, held: 0 });
-    }
-
     /// Returns whether it has become a cost to the pins that hold it.
     pub fn die(&mut self, extent: Extent) -> bool {
         let Some(deaths) = self.0.get_mut(&extent) else { return false };
@@ -47,11 +42,6 @@ impl SharedExtents {
         let Some(deaths) = self.0.get_mut(&extent) else { return true };
         deaths.held = if is_held { deaths.held + 1 } else { deaths.held - 1 };
         deaths.coming == 0 && deaths.held == u32::from(is_held)
-    }
-
-    /// Whether no key has it any more, and several may have had it.
-    pub fn has_died_under_several(&self, extent: Extent) -> bool {
-        self.0.get(&extent).is_some_and(|deaths| deaths.coming == 0)
     }
 
     pub fn is_live(&self, extent: Extent) -> bool {

@@ -325,16 +325,6 @@ impl Store {
         self.items().replace(key, Some(old), None)
     }
 
-    /// For a record whose value may have been written anew under another key. A pin that keeps it is then in the way of that key's purge.
-    pub fn note_passed_on(&mut self, key: &Key, record: &Record) {
-        for slot in record.slots().filter(|_| self.mender.is_none()) {
-            for &extent in slot.place.extents() {
-                self.garbage.add_owner(extent);
-                self.garbage.bury_live(key, extent, slot.since_batch);
-            }
-        }
-    }
-
     /// Gives up a placed blob that no key will point at.
     pub fn discard(&mut self, place: Place) {
         self.garbage.bury(place.extents());

@@ -11,7 +11,7 @@
 //! | In the journal | All that replay doesn't need is overwritten |
 //! | In the index's tables | They are rewritten |
 //!
-//! Most pins outside its [`Scope`] are left alone. Nothing tells whose a dead blob was, so it visits each segment that has any.
+//! Nothing tells whose a dead blob was. So it visits each segment that has any, and beyond its [`Scope`] spares only the pins that hold none.
 //!
 //! Each step is safe to crash in. Nothing is remembered of an erasure, so after a crash it has to begin again.
 

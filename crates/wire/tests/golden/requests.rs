@@ -157,8 +157,14 @@ fn requests() {
         Request::CleanBundles(vec![DIRTY]),
         Request::Batch(crate::batches::batch()),
         Request::DropBases(span()),
-        Request::PurgeStep { span: span(), is_covered: true, names_up_to: None },
-        Request::PurgeStep { span: span(), is_covered: false, names_up_to: Some(oncekv_types::Stamp(1)) },
+        Request::PurgeStep { span: span(), is_covered: true, names_up_to: None, keeps_moves: false },
+        Request::PurgeStep {
+            span: span(),
+            is_covered: false,
+            names_up_to: Some(oncekv_types::Stamp(1)),
+            keeps_moves: false,
+        },
+        Request::PurgeStep { span: span(), is_covered: true, names_up_to: None, keeps_moves: true },
         Request::ListMoves {
             first: crate::moves::name(),
             end: key(),
@@ -344,6 +350,14 @@ fn answers() {
             next: Default::default(),
             has_taken_values: true,
             unrecorded_up_to: Some(oncekv_types::Stamp(1)),
+            has_installed_values: false,
+        },
+        Response::Moves {
+            names: Vec::new(),
+            next: Default::default(),
+            has_taken_values: true,
+            unrecorded_up_to: None,
+            has_installed_values: true,
         },
         Response::Batched(oncekv_types::BatchOutcome::GuardFailed),
         Response::DirtyBundles(oncekv_types::DirtyBundles {

@@ -513,7 +513,7 @@ fn the_record_of_a_move_neither_expires_nor_is_purged_while_a_member_of_the_old_
         rename(cluster, from, to);
         cluster.sleep(secs(30));
         let (via, span) = (members(cluster, from)[0], oncekv_types::Span::prefix(key(from)));
-        let purge = Request::PurgeStep { span, is_covered: true, names_up_to: None };
+        let purge = Request::PurgeStep { span, is_covered: true, names_up_to: None, keeps_moves: false };
         assert_eq!(cluster.call(via, purge), Err(oncekv_types::Error::Unavailable));
         lose(cluster);
         assert_eq!(value_of(cluster, to), value);

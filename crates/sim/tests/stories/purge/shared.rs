@@ -300,3 +300,44 @@ fn a_point_outlasts_the_purges_of_many_other_folders() {
         assert_eq!(readers.map(|mut reader| cluster.pass(0, &mut reader).is_ok()), [true, false]);
     });
 }
+
+#[test]
+fn a_purge_that_is_cut_short_or_fails_hides_no_old_name_from_that_of_another_prefix() {
+    for goes_on in [false, true] {
+        tell(Shape::default(), |cluster| {
+            let names = ["front-inbox/diagnosis", "front-bob/1", "front-ada/1"];
+            save(cluster, names[0], b"text");
+            names.windows(2).for_each(|it| _ = applied(cluster.call(0, batch(vec![rename(it[0], it[1])]))));
+            let mut has_ended = false;
+            let fails = |request: &Request| {
+                let is_of_moves = matches!(request, Request::EraseMoves(_));
+                has_ended |= is_of_moves && !goes_on;
+                is_of_moves || has_ended
+            };
+            assert_ne!(cluster.purge_failing(Some(key("front-bob/")), fails).problems, []);
+            cluster.delete(0, names[2]).unwrap();
+            purge_under(cluster, Some(key("front-ada/")));
+            assert_eq!(holders(cluster, b"diagnosis"), [0; 0]);
+        });
+    }
+}
+
+/// The copy is written anew, as it is between ranges and at a mirror's target.
+#[test]
+fn the_purge_of_a_prefix_ends_a_scan_that_keeps_the_deleted_original_of_one_of_its_values() {
+    let mut shape = Shape::default();
+    shape.settings.compression.except = vec!["front-inbox/".into()];
+    tell(shape, |cluster| {
+        for (name, is_doomed) in [("front-inbox/a", false), ("front-inbox/b", true)] {
+            let put = noise(cluster, name, 64 << 12, is_doomed);
+            version(cluster.call(0, put));
+        }
+        let scan = Scan::of(Span::prefix(key("front-inbox/")));
+        insist(cluster, Request::Scan { scan, page: PageSize { entries: 1, values: true, room_bytes: u32::MAX } });
+        let copy = Operation::new(key("front-account/b"), Action::Copy(Source::new(key("front-inbox/b"))));
+        applied(cluster.call(0, batch(vec![copy])));
+        ["front-inbox/b", "front-account/b"].into_iter().for_each(|name| _ = cluster.delete(0, name).unwrap());
+        purge_under(cluster, Some(key("front-account/")));
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+    });
+}
