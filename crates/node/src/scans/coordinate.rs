@@ -197,7 +197,7 @@ impl Scans {
             // Only the leaders are sure to have applied those entries.
             cut = self.keeping(scan, since, self.cutter.cut(&scan.span).await?)?;
             // A node that has just stopped leading logs nothing.
-            if cut.1.iter().all(|range| range.horizon.is_some()) || self.cx.now() >= began + points::BEGIN_WITHIN {
+            if points::give_usable_point(&cut.1) || self.cx.now() >= began + points::BEGIN_WITHIN {
                 break;
             }
             self.cx.sleep(points::AGAIN_AFTER).await;

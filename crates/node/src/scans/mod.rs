@@ -24,6 +24,6 @@ mod waits;
 pub use claims::led_spans;
 pub use coordinate::{Scans, coordinator};
 pub use parts::{PartRead, Parts};
-pub use points::{point_lag, raise_stamps};
+pub use points::raise_stamps;
 pub use rows::{encode_again, goes_as_it_is, without_earlier_text};
 pub use waits::ChangeWaits;

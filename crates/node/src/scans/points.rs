@@ -2,6 +2,7 @@
 //!
 //! An idle range's stamp falls behind the others'. Its part of a point would then be lost once it merges with a range whose
 //! horizon is later. And in a point that is too large, its stamp would stand for its neighbours' too. So it first logs an entry.
+//! If it can't just then, it has still passed the tombstones that will [expire](crate::upkeep) within the point's life.
 
 use crate::{
     Settings,
@@ -19,12 +20,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 /// A scan goes on without, since reads must work where no write does.
 const RAISE_WITHIN: Duration = Duration::from_millis(500);
-/// It tries for longer if a range has no stamps yet, since its point would be gone at once.
+/// It tries for longer if its point would be gone at once.
 pub const BEGIN_WITHIN: Duration = Duration::from_secs(3);
 pub const AGAIN_AFTER: Duration = Duration::from_millis(100);
 
-/// How far a new point's stamps may be behind the cluster's time. Tombstones are kept for that much longer.
-pub fn point_lag(settings: &Settings) -> Duration {
+/// How far a new point's stamps may be behind the cluster's time. Tombstones are kept for at least that much longer.
+fn point_lag(settings: &Settings) -> Duration {
     Duration::from_secs(60).min(settings.keep_changes / 16)
 }
 
@@ -94,9 +95,14 @@ fn least_stamp(env: &Env, ranges: &[RangeStamps], is_followed: bool) -> Stamp {
     ranges.iter().map(needed).fold(recent, Stamp::max)
 }
 
+/// They don't if one has no stamps yet, or has to lend its stamp to a neighbour whose horizon a purge has raised beyond that.
+pub fn give_usable_point(ranges: &[RangeStamps]) -> bool {
+    Point::exact(ranges).fitted().has_tombstones_in(ranges)
+}
+
 /// Has the ranges that are behind log an entry. Returns whether any did, so that a new snapshot would give a better point.
 pub async fn bring_up(cx: &Cx, span: &Span, ranges: &[RangeStamps], is_followed: bool, began: Moment) -> Served<bool> {
-    if ranges.iter().all(|range| range.horizon.is_some()) {
+    if give_usable_point(ranges) {
         return Ok(ask_leaders(cx, span, ranges, is_followed, cx.now() + RAISE_WITHIN).await?.contains(&true));
     }
     let deadline = began + BEGIN_WITHIN;
@@ -138,15 +144,10 @@ pub async fn raise_stamps(cx: &Cx, span: Span, least: Stamp) -> Served<()> {
             owners.filter(|own| own.group().is_leader() && is_behind(&stamps_of(own, env, &span), least)),
         );
         // What can't commit would pile up in the log, with an entry for each scan.
-        if behind.iter().any(|own| own.is_stuck(env.now.moment) || !own.majority_takes_entries(&env.peers)) {
-            return None;
-        }
-        let ranges = Vec::from_iter(behind.iter().map(|own| own.range().id));
-        ranges
-            .into_iter()
-            .map(|range| Some(replicas.propose(env, range, Command::Barrier)?.1))
-            .collect::<Option<Vec<_>>>()
+        let can_log = |own: &Replica| !own.is_stuck(env.now.moment) && own.majority_takes_entries(&env.peers);
+        let ranges = Vec::from_iter(behind.into_iter().map(|own| can_log(own).then(|| own.range().id)));
+        Vec::from_iter(ranges.into_iter().map(|range| Some(replicas.propose(env, range?, Command::Barrier)?.1)))
     });
-    let fates = join_all(fates.ok_or(Fail::Lost)?).await;
+    let fates = join_all(fates.into_iter().collect::<Option<Vec<_>>>().ok_or(Fail::Lost)?).await;
     fates.iter().all(|fate| *fate == Ok(Fate::Applied)).then_some(()).ok_or(Fail::Lost)
 }

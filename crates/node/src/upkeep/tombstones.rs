@@ -1,25 +1,38 @@
 //! A leader has tombstones erased: once they are older than `changes.keep`, when an index needs their room, and for a purge.
+//!
+//! A point has one range's stamp for keys that may come to share another's horizon: by a merge, or because it is too long to name each
+//! range. So every range is asked to pass a tombstone's stamp, `changes.keep` before that expires.
 
 use super::erasure::{ENTRY_BYTES, await_room, commit, led_spans};
 use crate::{
     cx::Cx,
     replicas::tombstones,
-    scans::point_lag,
     task::{Served, survive},
 };
 use oncekv_replication::Command;
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, FolderDigest, Key, SETTLES_WITHIN_S, Span, Stamp, Tombstone};
-use std::time::Duration;
+use oncekv_types::{ClusterTime, FolderDigest, Key, SETTLES_WITHIN_S, Space, Span, Stamp, Tombstone};
+use oncekv_wire::Op;
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// So a tombstone is read about this often, and outlives `changes.keep` by up to this part of it.
-const WALKS_IN_A_LIFE: u32 = 8;
+const WALKS_IN_A_LIFE: u32 = 16;
 /// A node that restarts more often than it walks must still get to that.
 const FIRST_WALK_WITHIN: Duration = Duration::from_secs(600);
 
 pub async fn expire_tombstones_forever(cx: Cx) -> Served<()> {
-    let (keep, lag) = cx.env(|env| (env.settings.keep_changes, point_lag(&env.settings)));
+    let keep = cx.env(|env| env.settings.keep_changes);
+    // However many nodes ask, an idle range logs only one entry in `rest`. All have passed a delete by the first walk after that.
+    let rest = keep / WALKS_IN_A_LIFE / 2;
+    let lag = rest + keep / WALKS_IN_A_LIFE;
     let mut walk_at = cx.now() + FIRST_WALK_WITHIN.min(keep / WALKS_IN_A_LIFE);
     loop {
         cx.sleep(LOOK_EVERY).await;
@@ -30,20 +43,41 @@ pub async fn expire_tombstones_forever(cx: Cx) -> Served<()> {
             walk_at = cx.now() + keep / WALKS_IN_A_LIFE;
             let time = cx.env(|env| env.clock.time());
             let old_unix_s = (past_unix_ms / 1000).saturating_sub(keep.as_secs().saturating_sub(SETTLES_WITHIN_S));
-            let before = Stamp::at(ClusterTime(time.0.saturating_sub((keep + lag).as_millis() as u64)));
+            let ago = |age: Duration| Stamp::at(ClusterTime(time.0.saturating_sub(age.as_millis() as u64)));
+            let (before, newest) = (ago(keep + lag), Arc::new(AtomicU64::new(0)));
             // The cluster's time follows the fastest clock, so most clocks must agree. And one whose dates have yet to pass
             // would cast doubt on those of all the range's new keys.
-            let has_expired = move |it: &Tombstone| it.stamp < before && it.past.read_unix_s <= old_unix_s;
+            let seen = newest.clone();
+            let has_expired = move |it: &Tombstone| {
+                seen.fetch_max(it.stamp.0, Relaxed);
+                it.stamp < before && it.past.read_unix_s <= old_unix_s
+            };
             for span in led_spans(&cx, |_, _| true) {
-                survive(erase_all(&cx, span, has_expired).await)?;
+                survive(erase_all(&cx, span, has_expired.clone()).await)?;
             }
+            raise_all_stamps(&cx, Stamp(newest.load(Relaxed)).min(ago(rest)));
         }
     }
 }
 
-async fn erase_all(cx: &Cx, mut span: Span, is_due: impl Fn(&Tombstone) -> bool + Copy + Send + 'static) -> Served<()> {
+/// It awaits no answer, since the next walk asks again.
+fn raise_all_stamps(cx: &Cx, least: Stamp) {
+    let span = Span::prefix(Key::new(Space::User, ""));
+    cx.env(|env| {
+        let leaders = env.routes.overlapping(&span).filter_map(|route| route.leader).filter(|_| least > Stamp(0));
+        for node in BTreeSet::from_iter(leaders) {
+            env.call(node, Op::RaiseStamps { span: span.clone(), least });
+        }
+    });
+}
+
+async fn erase_all(
+    cx: &Cx,
+    mut span: Span,
+    is_due: impl Fn(&Tombstone) -> bool + Clone + Send + 'static,
+) -> Served<()> {
     while !span.is_empty() {
-        span.start = erase_some(cx, span.clone(), is_due).await?;
+        span.start = erase_some(cx, span.clone(), is_due.clone()).await?;
     }
     Ok(())
 }

@@ -196,6 +196,41 @@ fn a_reader_of_more_ranges_than_a_point_can_name_misses_nothing_and_comes_to_res
 }
 
 #[test]
+fn a_point_whose_idle_range_could_log_nothing_outlasts_a_merge_and_the_expiry_of_an_earlier_delete() {
+    for age in [secs(12), secs(60)] {
+        tell(keeping_changes_for_40_s(), |cluster| {
+            let (order, _) = split(cluster);
+            version(cluster.put(0, HIGH, 100));
+            cluster.delete(0, HIGH).unwrap();
+            cluster.sleep(age);
+            let [_, follower, _] = members(cluster, LOW);
+            let (mut reader, began) = (Reader::new(prefix(LOW)), cluster.now);
+            cluster.script.censor =
+                Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::RaiseStamps { .. }, .. })));
+            cluster.pass(follower, &mut reader).unwrap();
+            cluster.script.censor = None;
+            merge(cluster, order);
+            cluster.sleep(secs(39) - (cluster.now - began));
+            assert_eq!(changes(cluster, &mut reader), NOTHING);
+        });
+    }
+}
+
+#[test]
+fn a_point_of_more_ranges_than_it_can_name_is_good_though_the_disks_stall_just_after_a_purge() {
+    let key = |number: usize| format!("{}{number:03}", "k".repeat(900));
+    tell(Shape::tiny(), |cluster| {
+        (0..64).for_each(|number| _ = version(cluster.put(0, &key(number), 9000)));
+        cluster.sleep(secs(10));
+        (1..64).step_by(12).for_each(|number| _ = cluster.delete(0, &key(number)).unwrap());
+        (1..64).step_by(12).for_each(|number| _ = cluster.call(0, Request::DropBases(prefix(&key(number)))).unwrap());
+        cluster.nodes().for_each(|node| cluster.machines[node].stalled_until = cluster.now + ms(900));
+        let mut reader = reader_of(cluster, "");
+        assert_eq!(changes(cluster, &mut reader), NOTHING);
+    });
+}
+
+#[test]
 fn a_scan_gives_a_point_though_its_idle_range_can_log_nothing() {
     tell(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
