@@ -58,6 +58,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [The records of moves](records-of-moves.md) | How a node that is behind keeps a moved value, and a purge finds its old names |
 | [Moved values and batches under `recover`](strays.md) | How a value that has lost both names gets one, and a torn batch is named |
+| [Both parts of a batch](parts-of-a-batch.md) | How a survivor knows from its own disk that a move has arrived |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
 | [One earlier release](one-earlier-release.md) | Links only from format 4 on; older folders are raised at a full stop |
 | [One earlier format](one-earlier-format.md) | Runs only formats 6 and 7, and tests the rest on samples from the real releases |

@@ -6,12 +6,10 @@
 
 **Cause.** A node's release of a retained value, and of its note of an ended batch, is durable only with the next checkpoint, up to 30 s later. What had arrived is known only in memory. After the restart, `judge` takes each value whose new name lacks that very version for a stray.
 
-**Fix.** A node asks for a checkpoint once it has released retained values. It then drops the notes that it can, and asks for another.
+**A fix that failed.** A node asked for a checkpoint once it had released values, and for another after its notes. But it looks only once a second, and a kill before that still brought the values back. A survivor that had released none still called whole batches torn.
 
-**What is left.** The node looks once a second. If it is killed before that checkpoint, the values still come back, and `recover` names their keys. A survivor that has released no value may still call a whole batch torn, if it is killed within 30 s of it.
+**Fix.** [The log says](../parts-of-a-batch.md) by which stamp the other range had its part. So a node's disk alone shows whether a move has arrived. In format 7 the first checkpoint stays.
 
-**What was not done.** A checkpoint after each drop of notes often fell between a batch's two parts. A replay of the second then called the batch torn.
+**Tests.** `no_moved_value_comes_back_if_the_survivor_has_caught_up_and_is_killed_soon_after` and `a_recovery_names_no_whole_batch_though_the_survivor_is_killed_just_after_a_checkpoint`.
 
-**Test.** `no_moved_value_comes_back_if_the_survivor_has_caught_up_and_is_killed_soon_after`.
-
-**Cost.** At most two checkpoints a second, while a node releases values that it had kept.
+**Cost.** Nine bytes in the commit, the decision and each resolution of a batch across ranges, and in the record of such a move.

@@ -109,9 +109,7 @@ impl Checks {
                 env.store.unpin(pin);
                 env.store.secure_repairs()
             });
-            while this.cx.env(|env| env.store.checkpointed() < checkpoint) {
-                this.cx.tick().await;
-            }
+            this.cx.checkpoint(checkpoint).await;
             let ended = read.and_then(|()| this.update(id, |shown| shown.finished = true));
             this.cx.env(|env| env.waiters.on_news());
             ended.inspect_err(|_| this.results.with(|results| results.retain(|(other, _)| *other != id)))

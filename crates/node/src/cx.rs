@@ -65,6 +65,13 @@ impl Cx {
         self.env(|env| env.waiters.news()).await.ok();
     }
 
+    /// Until the checkpoint with this number is durable.
+    pub async fn checkpoint(&self, number: u64) {
+        while self.env(|env| env.store.checkpointed()) < number {
+            self.tick().await;
+        }
+    }
+
     pub async fn sleep(&self, duration: Duration) {
         let until = self.now() + duration;
         while self.now() < until {

@@ -38,6 +38,9 @@ pub enum BatchPhase {
         /// It is then void unless the range still has this one. Another range may have had the home, and ruled it aborted.
         #[n(1)]
         generation: Generation,
+        /// Format 8. None of those ranges has prepared it with a greater stamp.
+        #[n(2)]
+        had_by: Option<oncekv_types::Stamp>,
     },
     /// It only leaves a receipt.
     #[n(3)]
@@ -99,6 +102,9 @@ pub struct Resolution {
     /// The keys whose items those take. Their intents go too.
     #[n(3)]
     pub taken: Vec<Key>,
+    /// Format 8. No range has prepared or committed the batch with a greater stamp. A ruling doesn't tell.
+    #[n(4)]
+    pub had_by: Option<oncekv_types::Stamp>,
 }
 
 #[cfg(test)]
@@ -111,8 +117,10 @@ mod tests {
     fn a_commit_of_an_earlier_generation_is_void_only_if_other_ranges_depend_on_it() {
         let (range, home) = (descriptor(), descriptor().span.start);
         let applies = |prepared, generation| {
-            let (holder, phase) =
-                (Holder { batch: BatchId(UNIQUE), home: home.clone() }, BatchPhase::Commit { prepared, generation });
+            let (holder, phase) = (
+                Holder { batch: BatchId(UNIQUE), home: home.clone() },
+                BatchPhase::Commit { prepared, generation, had_by: None },
+            );
             let batch = BatchCommand { holder, phase, clauses: Vec::new() }.into();
             Command::Write(Box::new(WriteCommand::new(home.clone(), Action::Batch(batch)))).is_for(&range)
         };

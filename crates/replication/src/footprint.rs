@@ -167,7 +167,7 @@ fn all_blobs<'a>(keys: impl Iterator<Item = &'a Key>) -> Few<(&'a Key, Bases)> {
 
 impl BatchCommand {
     fn is_for(&self, range: &Descriptor) -> bool {
-        let is_late = matches!(&self.phase, BatchPhase::Commit { prepared, generation } if !prepared.is_empty() && *generation != range.generation);
+        let is_late = matches!(&self.phase, BatchPhase::Commit { prepared, generation, .. } if !prepared.is_empty() && *generation != range.generation);
         !is_late && self.keys().all(|key| range.span.contains(key))
     }
 }

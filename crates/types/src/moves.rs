@@ -16,6 +16,9 @@ pub struct Destination {
     /// The time at which the move began. A later stamp on that key is of the move, or of what followed it.
     #[n(2)]
     pub began: Stamp,
+    /// Format 8, in a record. A replica of that key's range which has reached this stamp has had the value, or has its intent.
+    #[n(3)]
+    pub had_by: Option<Stamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]

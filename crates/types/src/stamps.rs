@@ -179,6 +179,20 @@ pub struct RowHorizons {
     /// See [`Stamps::last_unrecorded_move`].
     #[cbor(n(4), default, skip_if = "is_default")]
     pub last_unrecorded_move: Stamp,
+    /// Format 8. Unknown after a merge.
+    #[n(5)]
+    pub kept_moves: Option<KeptMoves>,
+}
+
+/// The moves into a range that its last forced recovery is sure to have kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct KeptMoves {
+    /// That of the recovery before, if any. They began later.
+    #[n(0)]
+    pub began_after: Stamp,
+    /// See [`Destination::had_by`](crate::Destination::had_by).
+    #[n(1)]
+    pub had_by: Stamp,
 }
 
 impl RowHorizons {
@@ -189,6 +203,7 @@ impl RowHorizons {
             has_staged: self.has_staged || other.has_staged,
             has_moves: self.has_moves || other.has_moves,
             last_unrecorded_move: self.last_unrecorded_move.max(other.last_unrecorded_move),
+            kept_moves: None,
         }
     }
 }
@@ -250,6 +265,10 @@ impl Stamps {
         self.row_horizons = Some(RowHorizons { last_unrecorded_move: self.last, ..self.row_horizons() });
     }
 
+    pub fn kept_moves(&self) -> Option<KeptMoves> {
+        self.row_horizons?.kept_moves
+    }
+
     /// Whether a value may ever have come here from another key.
     pub fn may_have_taken_values(&self) -> bool {
         self.last_move > Stamp(0) || self.has_staged()
@@ -279,7 +298,7 @@ impl Stamps {
 
     /// The range goes on without a history's tombstone that has this stamp. No client's point ends for that.
     pub fn erase_of_history(&mut self, stamp: Stamp) {
-        self.row_horizons = Some(self.row_horizons().and(RowHorizons { history: stamp, ..RowHorizons::default() }));
+        self.row_horizons = Some(RowHorizons { history: stamp.max(self.history_horizon()), ..self.row_horizons() });
     }
 
     /// Moves before format 6 left no mark.

@@ -309,6 +309,9 @@ pub enum Op {
         is_committed: bool,
         #[n(2)]
         key: Key,
+        /// Format 8. It goes into the entries.
+        #[n(3)]
+        had_by: Option<oncekv_types::Stamp>,
     },
     /// `Keys`, of the callee's open batches that may have a decision or intents in the span. Format 5.
     #[n(93)]
@@ -557,9 +560,9 @@ pub enum Reply {
     },
     #[n(70)]
     Verdict(#[n(0)] Verdict),
-    /// `Applied` says that the keys are locked.
+    /// `Applied` says that the keys are locked. From format 8, it comes with a stamp that their range has had since.
     #[n(90)]
-    Prepared(#[n(0)] oncekv_types::BatchOutcome),
+    Prepared(#[n(0)] oncekv_types::BatchOutcome, #[n(1)] Option<oncekv_types::Stamp>),
     /// Another batch has locked one of the keys, or it has changed since it was read.
     #[n(91)]
     Conflict,

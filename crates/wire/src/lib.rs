@@ -273,7 +273,9 @@ impl Message {
             // Writes wait while their bases are checked, while a scan's cut is made, and while a batch has locked their keys.
             Self::Call { op: Op::CheckBases(..), .. } => Lane::Control,
             Self::Call { op: Op::Ruling { .. } | Op::Resolve { .. }, .. }
-            | Self::Return { result: Ok(Reply::Ruling(_) | Reply::Prepared(_) | Reply::Conflict), .. } => Lane::Control,
+            | Self::Return { result: Ok(Reply::Ruling(_) | Reply::Prepared(..) | Reply::Conflict), .. } => {
+                Lane::Control
+            }
             Self::Call { op: Op::Leads(_) | Op::OpenPart { .. } | Op::ConfirmPart(..) | Op::ClosePart(_), .. }
             | Self::Return {
                 result: Ok(Reply::Spans(_) | Reply::Part(..) | Reply::Confirmed { .. } | Reply::ReadStates(_)),

@@ -64,10 +64,7 @@ impl Fills {
     async fn fill(&self, fill: Fill) -> Served<()> {
         // A batch can move a missing value to a key that a pass has left behind.
         while !self.pass(fill).await? {}
-        let checkpoint = self.cx.env(|env| env.store.secure_repairs());
-        while self.cx.env(|env| env.store.checkpointed() < checkpoint) {
-            self.cx.tick().await;
-        }
+        self.cx.checkpoint(self.cx.env(|env| env.store.secure_repairs())).await;
         self.cx.with(|replicas, _| copies::finish_fill(replicas, fill.range, fill.shape))
     }
 

@@ -137,8 +137,8 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     }
     gather_logs(cx, repair, &lost, &sources, &mut remains).await?;
     let open = super::open_batches::keys(cx, &lost.span, &others).await?;
-    let ended = super::open_batches::ended(cx, &lost.span, &others).await?;
-    for key in BTreeSet::from_iter(ended.into_iter().flat_map(|note| [note.own, note.other]).chain(open)) {
+    remains.ended = super::open_batches::ended(cx, &lost.span, &others).await?;
+    for key in open {
         remains.note(key, oncekv_service::Setback::Torn);
     }
     await_room_for_receipts(cx, &lost.span, &remains).await?;

@@ -6,7 +6,6 @@ use crate::{
     reads,
     records::page,
     replicas::{
-        arrivals::Arrival,
         ended_batches::{self, EndedBatch},
         intents::{Aim, Intent},
     },
@@ -26,17 +25,9 @@ pub(super) async fn keys(cx: &Cx, lost: &Span, others: &[NodeId]) -> Served<Vec<
     Ok(replies.into_iter().flat_map(|reply| if let Reply::Keys(keys) = reply { keys } else { Vec::new() }).collect())
 }
 
-/// The survivors' notes of batches that have ended, and that the replica here is not known to have. It fails unless all answer.
+/// The survivors' notes of batches that have ended, and had a part in the lost range. It fails unless all answer.
 pub(super) async fn ended(cx: &Cx, lost: &Span, others: &[NodeId]) -> Served<Vec<EndedBatch>> {
     let (own, can_ask) = cx.env(|env| (env.id, env.formats.active() >= Format::EIGHTH));
-    let has_part = |note: &EndedBatch| {
-        cx.with(|replicas, _| {
-            replicas.owner(&note.other).is_some_and(|own| {
-                note.had_by.is_some_and(|stamp| stamp <= own.stamps().last)
-                    || replicas.arrivals.has(Arrival::part(own.range(), note.batch))
-            })
-        })
-    };
     let mut notes = Vec::new();
     for node in others.iter().copied().chain([own]).filter(|_| can_ask) {
         let mut from = Some(Bytes::new());
@@ -44,8 +35,7 @@ pub(super) async fn ended(cx: &Cx, lost: &Span, others: &[NodeId]) -> Served<Vec
             let reply = survive(cx.ask(node, Op::ListEndedBatches { span: lost.clone(), from: start }).await)?;
             let Some(Reply::Rows { rows, next }) = reply else { return Err(Error::Unavailable.into()) };
             for (_, row) in rows {
-                let note: EndedBatch = row.read().map_err(|_| Error::Unavailable)?;
-                notes.extend((!has_part(&note)).then_some(note));
+                notes.push(row.read().map_err(|_| Error::Unavailable)?);
             }
             from = next;
         }

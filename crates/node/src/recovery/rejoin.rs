@@ -353,9 +353,7 @@ pub async fn later_routes(cx: &Cx, ranges: &[(Key, Generation)]) -> Reply {
         let routes = ranges.iter().filter_map(|(start, generation)| later_route(env, start, *generation));
         (routes.collect(), env.lasting_routes.checkpoint())
     });
-    while cx.env(|env| env.store.checkpointed()) < checkpoint {
-        cx.tick().await;
-    }
+    cx.checkpoint(checkpoint).await;
     Reply::Routes(routes)
 }
 

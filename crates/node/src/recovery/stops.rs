@@ -57,9 +57,7 @@ pub async fn stop(cx: &Cx, forcer: NodeId, range: RangeId) -> Served<Position> {
         Ok(Some((shape, (forcer != env.id).then(|| env.store.request_checkpoint()))))
     })?;
     let Some((shape, checkpoint)) = stopped else { return Ok(Position::default()) };
-    while Some(cx.env(|env| env.store.checkpointed())) < checkpoint {
-        cx.tick().await;
-    }
+    cx.checkpoint(checkpoint.unwrap_or_default()).await;
     await_synced(cx, range, shape).await?;
     cx.with(|replicas, _| {
         let own = replicas.in_shape(range, shape)?;

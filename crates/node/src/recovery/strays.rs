@@ -58,10 +58,7 @@ async fn list(cx: &Cx, router: &Router, from: Key, only_large: bool) -> Served<S
     let mut strays = Strays { found: Vec::new(), undecided: 0, next: None };
     if from == Key::default() && !only_large {
         strays.undecided = await_open_moves(cx).await?;
-        let checkpoint = cx.env(|env| env.store.request_checkpoint());
-        while cx.env(|env| env.store.checkpointed()) < checkpoint {
-            cx.tick().await;
-        }
+        cx.checkpoint(cx.env(|env| env.store.request_checkpoint())).await;
     }
     let (view, most_rows) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
     let page = move |view: &View| {

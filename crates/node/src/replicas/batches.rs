@@ -1,7 +1,6 @@
 //! Applies a batch's entries. None reads or writes a value: an item only goes from one key of the range to another, or to both.
 
 use super::{
-    arrivals::Arrival,
     intents::{self, Aim, Intent, Taking},
     retained, tombstones,
     watchers::Fate,
@@ -9,7 +8,9 @@ use super::{
 };
 use oncekv_replication::{BatchCommand, BatchPhase, Resolution};
 use oncekv_storage::{Place, Record, Result};
-use oncekv_types::{AsOf, BatchId, BatchOutcome, Item, Keep, Key, Misfit, Outcome, PIECES, Stamped, Tombstone};
+use oncekv_types::{
+    AsOf, BatchId, BatchOutcome, Destination, Item, Keep, Key, Misfit, Outcome, PIECES, Stamp, Stamped, Tombstone,
+};
 use oncekv_wire::{Clause, Deed, Holder};
 
 /// Why the key's item keeps the batch from being applied, if it does.
@@ -55,14 +56,14 @@ impl Applying<'_> {
                     self.lock(key, intent)?;
                 }
             }
-            BatchPhase::Commit { prepared, .. } => {
+            BatchPhase::Commit { prepared, had_by, .. } => {
                 for (key, intent) in intents {
                     self.unlock(key, holder.batch)?;
-                    self.carry_out(key, &intent, &as_of)?;
+                    self.carry_out(key, &intent, had_by, &as_of)?;
                 }
                 if !prepared.is_empty() {
-                    self.note_part(holder.batch);
-                    self.add_intent(&holder.home, &Intent::new(holder.clone(), Aim::Committed(prepared)));
+                    let decision = Intent { had_by, ..Intent::new(holder.clone(), Aim::Committed(prepared)) };
+                    self.add_intent(&holder.home, &decision);
                 }
             }
         }
@@ -90,7 +91,7 @@ impl Applying<'_> {
         Ok(Fate::Written(Outcome::Batch(BatchOutcome::Applied(holder.batch))))
     }
 
-    pub fn resolve(&mut self, Resolution { batch, is_committed, keys, .. }: Resolution) -> Result<()> {
+    pub fn resolve(&mut self, Resolution { batch, is_committed, keys, had_by, .. }: Resolution) -> Result<()> {
         let (as_of, mut is_noted) = (Some(self.as_of), false);
         for key in &keys {
             if let Some(intent) = self.unlock(key, batch)?.filter(|it| is_committed || it.aim == Aim::Discard) {
@@ -99,15 +100,11 @@ impl Applying<'_> {
                 {
                     self.keep_before_move(from, None, &keeping)?;
                 }
-                self.carry_out(key, &intent, |_| as_of)?;
+                self.carry_out(key, &intent, had_by, |_| as_of)?;
                 if intent.aim.changes() && !std::mem::replace(&mut is_noted, true) {
-                    self.replicas.note_ended_batch(self.env, batch, key, &intent.holder.home);
+                    self.replicas.note_ended_batch(self.env, batch, key, &intent.holder.home, had_by);
                 }
             }
-        }
-        // Its keys may be spread over several entries.
-        if is_committed && self.replicas.at(self.range).stamps.intents == 0 {
-            self.note_part(batch);
         }
         Ok(())
     }
@@ -115,26 +112,12 @@ impl Applying<'_> {
     pub fn erase_decision(&mut self, holder: &Holder) -> Result<()> {
         if let Some(decision) = intents::decision(self.env.store.view(), holder)? {
             self.remove_intent(&holder.home, &decision);
-            self.note_part(holder.batch);
             let Aim::Committed(spans) = &decision.aim else { unreachable!("{decision:?} is filed as a decision") };
-            spans
-                .iter()
-                .for_each(|span| self.replicas.note_ended_batch(self.env, holder.batch, &holder.home, &span.start));
+            for span in spans {
+                self.replicas.note_ended_batch(self.env, holder.batch, &holder.home, &span.start, decision.had_by);
+            }
         }
         Ok(())
-    }
-
-    fn note_part(&mut self, batch: BatchId) {
-        let part = Arrival::part(self.replicas.at(self.range).range(), batch);
-        self.replicas.arrivals.note(part);
-    }
-
-    /// Whether the key's range here has applied its part. A checkpoint may have that, so that no replay brings it again.
-    fn has_part_at(&self, key: &Key, holder: &Holder) -> Result<bool> {
-        let Some(own) = self.replicas.owner(key) else { return Ok(false) };
-        let may_have_decision = own.stamps.intents > 0 && own.range().span.contains(&holder.home);
-        Ok(self.replicas.arrivals.has(Arrival::part(own.range(), holder.batch))
-            || (may_have_decision && intents::decision(self.env.store.view(), holder)?.is_some()))
     }
 
     /// It changes nothing. With an error, the entry has that fate.
@@ -212,17 +195,20 @@ impl Applying<'_> {
         Ok(keeping.map(|keeping| Intent { keeping: Some(keeping), ..intent }))
     }
 
-    fn carry_out(&mut self, key: &Key, intent: &Intent, as_of: impl Fn(Option<&Record>) -> Option<AsOf>) -> Result<()> {
-        let Intent { holder, aim, keeping, moves_to } = intent;
+    fn carry_out(
+        &mut self,
+        key: &Key,
+        intent: &Intent,
+        had_by: Option<Stamp>,
+        as_of: impl Fn(Option<&Record>) -> Option<AsOf>,
+    ) -> Result<()> {
+        let Intent { holder, aim, keeping, moves_to, .. } = intent;
         match aim {
             Aim::Keep | Aim::Committed(_) => {}
             Aim::Give => keeping.iter().try_for_each(|keeping| self.keep_before_move(key, None, keeping))?,
             Aim::Discard | Aim::Delete => {
                 if let Some(to) = moves_to {
-                    if self.has_part_at(&to.key, holder)? {
-                        self.replicas.arrivals.note(Arrival::Version(to.version));
-                    }
-                    self.note_departure(key, to)?;
+                    self.note_departure(key, Destination { had_by, ..(**to).clone() })?;
                 }
                 let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(key)?;
                 match keeping {
@@ -249,7 +235,7 @@ impl Applying<'_> {
                 let item = taking.item(&taken.item, stamps.last, keeping.as_ref());
                 stamps.marks_all_bases &= taking.has_own_base || item.keeps_earlier() == item.has_moved_base();
                 if taking.from.is_staged() {
-                    self.replicas.arrivals.note(Arrival::Version(taking.version));
+                    self.replicas.arrivals.note(taking.version);
                 } else if !taking.is_shared {
                     self.note_rename(&taking.from, &taken, key, taking.version);
                 }

@@ -324,7 +324,7 @@ impl<'a> Sum<'a> {
     }
 
     /// It was paid for as the batch was prepared, unless this node has restarted or the range has changed since.
-    fn resolve(&mut self, Resolution { batch, is_committed, keys, taken }: &Resolution) -> Result<()> {
+    fn resolve(&mut self, Resolution { batch, is_committed, keys, taken, .. }: &Resolution) -> Result<()> {
         self.cost.resolves = Some(*batch);
         if self.env.store.ledger().has_prepared(self.range, *batch) {
             return Ok(());

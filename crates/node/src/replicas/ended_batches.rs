@@ -19,7 +19,7 @@ pub struct EndedBatch {
     /// One in the other range. The note is filed under that.
     #[n(2)]
     pub other: Key,
-    /// Once that range has been asked: a replica of it that has reached this stamp has its part.
+    /// A replica of that range which has reached this stamp has its part, or its intents. If the batch doesn't tell, the range is asked.
     #[n(3)]
     pub had_by: Option<Stamp>,
 }
@@ -32,10 +32,17 @@ impl EndedBatch {
 
 impl super::Replicas {
     /// The other range has committed its part by now. Nothing waits for room for the note, so a short index takes none.
-    pub(super) fn note_ended_batch(&mut self, env: &mut Env, batch: BatchId, own: &Key, other: &Key) {
+    pub(super) fn note_ended_batch(
+        &mut self,
+        env: &mut Env,
+        batch: BatchId,
+        own: &Key,
+        other: &Key,
+        had_by: Option<Stamp>,
+    ) {
         if env.formats.active() >= Format::EIGHTH && !env.store.index_is_short() {
             let [own, other] = [own, other].map(|key| key.staged_for().unwrap_or_else(|| key.client_key()));
-            let note = EndedBatch { batch, own, other, had_by: None };
+            let note = EndedBatch { batch, own, other, had_by };
             env.store.writable(self.custody).put_row(NodeTable::EndedBatches, &note.name(), &note);
             self.may_have_ended_batches = true;
         }

@@ -17,9 +17,9 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_service::Setback;
 use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
-    AsOf, Attributes, BatchOutcome, BlindSpan, BlindSpans, Blob, Descriptor, Error, Format, Generation, Item, Key,
-    LogIndex, Member, Outcome, Past, Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space, Span, Stamp,
-    Stamps, Term, Value, recovered_rules_key, unconfirmed_access_key, unconfirmed_rules_key,
+    AsOf, Attributes, BatchOutcome, BlindSpan, BlindSpans, Blob, Descriptor, Error, Format, Generation, Item,
+    KeptMoves, Key, LogIndex, Member, Outcome, Past, Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space,
+    Span, Stamp, Stamps, Term, Value, recovered_rules_key, unconfirmed_access_key, unconfirmed_rules_key,
 };
 use oncekv_wire::{Merge, RangeState, RowKind};
 use rand::RngExt;
@@ -89,6 +89,8 @@ pub fn refound(
         remains.name_outdated(env.store.view(), &lost.span)?;
     }
     remains.name_missed_moves(replicas, env.store.view())?;
+    remains.name_torn_batches(replicas, env.store.view(), &lost.span)?;
+    let kept_moves = kept_moves(replicas, env, &lost.span)?.filter(|_| !is_merged);
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
         generation = generation.max(other.generation);
@@ -105,7 +107,7 @@ pub fn refound(
         replicas.remove(env, lost.id, if id == lost.id { replica } else { NEVER_AGAIN });
     }
     let mixes_copies = is_merged || !remains.older.is_empty();
-    give_up_missing_values(replicas, env, &lost.span, remains)?;
+    let has_all_values = give_up_missing_values(replicas, env, &lost.span, remains)?;
     if mixes_copies {
         let setbacks = merged_histories::mend(env.store.writable(replicas.custody), &lost.span)?;
         setbacks.into_iter().for_each(|(key, setback)| remains.note(key, setback));
@@ -114,6 +116,7 @@ pub fn refound(
     let intents = adopt_intents(replicas, env, &lost.span, remains, is_merged)?;
     let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch(), stand_in: None }];
     let mut stamps = stamps_after_loss(env, &lost.span, Stamps { intents, ..remains.stamps.clone() })?;
+    stamps.row_horizons.iter_mut().for_each(|horizons| horizons.kept_moves = kept_moves.filter(|_| has_all_values));
     let unmarked_unix_ms =
         remains.mark_shared_dates(env.store.writable(replicas.custody), &lost.span, known_unix_ms.is_none())?;
     if env.formats.active() >= Format::SEVENTH {
@@ -140,6 +143,21 @@ pub fn refound(
     replicas.create(env, replica, state, phase, Count { estimated: true, ..Count::default() });
     replicas.at(id).set_title(Title::Unconfirmed);
     Ok(id)
+}
+
+/// For the copy that is kept, once it has applied its log. An intent may yet end as if its batch had failed, since its decision may be gone.
+fn kept_moves(replicas: &Replicas, env: &Env, span: &Span) -> Result<Option<KeptMoves>> {
+    let own = replicas.owner(&span.start).filter(|own| own.is_complete() && own.range().span.covers(span));
+    let Some(own) = own.filter(|_| env.formats.active() >= Format::EIGHTH) else { return Ok(None) };
+    let recoveries = env.lasting_routes.recovered_within(span).chain([own.range()]);
+    let (began_after, mut had_by) =
+        (recoveries.filter_map(|it| it.recovered_at).max().unwrap_or_default(), own.stamps.last);
+    for row in intents::within(env.store.view(), span) {
+        if let intents::Aim::Take(taking) = row?.1.aim {
+            had_by = had_by.min(Stamp(taking.stamped.stamp.0.saturating_sub(1)));
+        }
+    }
+    Ok(Some(KeptMoves { began_after, had_by }))
 }
 
 /// See `env/revived_rules.rs`, and [`unconfirmed_access_key`].
@@ -197,6 +215,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
                 has_staged,
                 has_moves: true,
                 last_unrecorded_move: last,
+                kept_moves: None,
             },
         ),
         greatest_order: greatest_order.filter(|order| *order >= last),
@@ -395,14 +414,16 @@ pub fn missing_blobs(env: &Env, lost: &Descriptor, remains: &Remains) -> Result<
 
 /// Every survivor has been asked for these. Waiting on would keep the range degraded for good. One that a survivor has,
 /// and that found no room here, stays missing: that node keeps and lends it until the range's voters have it.
-fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span, remains: &mut Remains) -> Served<()> {
+/// Returns whether there were none.
+fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span, remains: &mut Remains) -> Served<bool> {
     spares::reuse(replicas, env)?;
-    let store = env.store.writable(replicas.custody);
+    let (store, mut has_all) = (env.store.writable(replicas.custody), true);
     for key in store.needing_repair(span, usize::MAX)? {
         let record = store.view().item(&key)?.expect("it waits for repair");
         if record.locate_missing(&key).all(|blob| remains.elsewhere.contains(&blob.version)) {
             continue;
         }
+        has_all = false;
         if let Some(older) = remains.older.remove(&key) {
             store.put(&key, Some(&record), older, record.as_of, Place::default())?;
             remains.note(key, Setback::Older);
@@ -411,5 +432,5 @@ fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span, r
             remains.note(key, Setback::Removed);
         }
     }
-    Ok(())
+    Ok(has_all)
 }

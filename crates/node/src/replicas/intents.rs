@@ -28,6 +28,9 @@ pub struct Intent {
     /// Format 7. If it deletes the source of a move.
     #[n(3)]
     pub moves_to: Option<Box<Destination>>,
+    /// Format 8, in a decision. See [`BatchPhase::Commit`].
+    #[n(4)]
+    pub had_by: Option<Stamp>,
 }
 
 /// What becomes of a key if its intent's batch commits.
@@ -98,7 +101,7 @@ impl Aim {
 
 impl Intent {
     pub fn new(holder: Holder, aim: Aim) -> Self {
-        Self { holder, aim, keeping: None, moves_to: None }
+        Self { holder, aim, keeping: None, moves_to: None, had_by: None }
     }
 
     /// Whether it gives its key this version.

@@ -57,9 +57,15 @@ pub(super) fn erase(store: &mut Store, name: &MoveName, up_to: Stamp) -> Result<
     Ok(())
 }
 
+/// See [`Destination::had_by`]. One entry gives both names of a move within a range, and its stamp is when that began.
+pub(super) fn had_by(replicas: &Replicas, Move { from, stamp, to, .. }: &Move) -> Option<Stamp> {
+    let has_both = || replicas.owner(from).is_some_and(|own| own.range().span.contains(&to.key));
+    to.had_by.or_else(|| (to.began == *stamp && has_both()).then_some(*stamp))
+}
+
 /// Whether the move's new name here seems to have had the value, or is about to take it. Clocks can mislead it, so it only
 /// chooses which keys a forced recovery names.
-pub fn has_arrived(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Move) -> Result<bool> {
+pub fn has_arrived(replicas: &Replicas, view: &View, moved @ Move { stamp, to, .. }: &Move) -> Result<bool> {
     let own = view.item(&to.key)?.map(|own| own.item);
     if own.as_ref().is_some_and(|own| own.version == to.version) {
         return Ok(true);
@@ -67,7 +73,8 @@ pub fn has_arrived(replicas: &Replicas, view: &View, Move { stamp, to, .. }: &Mo
     if let Some(owner) = replicas.owner(&to.key) {
         // A forced recovery raises the stamps past all that it has lost.
         let well_after = Stamp::at(ClusterTime(stamp.reached_at().0 + CLOCKS_DIFFER_MS));
-        let is_past = owner.stamps().last >= well_after && owner.range().recovered_at.is_none_or(|at| at < *stamp);
+        let is_past = owner.stamps().last >= had_by(replicas, moved).unwrap_or(well_after)
+            && owner.range().recovered_at.is_none_or(|at| at < *stamp);
         if is_past || intents::get(view, owner, &to.key)?.is_some_and(|intent| intent.takes(to.version)) {
             return Ok(true);
         }
@@ -92,13 +99,13 @@ impl Applying<'_> {
     /// For a value that the same entry gives its new name.
     pub fn note_rename(&mut self, from: &Key, old: &Record, key: &Key, version: oncekv_types::Version) {
         let began = self.replicas.at(self.range).stamps.last;
-        self.note_move(from, old, Destination { key: key.clone(), version, began });
+        self.note_move(from, old, Destination { key: key.clone(), version, began, had_by: None });
     }
 
     /// For one whose new name gets it by another entry, as a rule of another range.
-    pub fn note_departure(&mut self, from: &Key, to: &Destination) -> Result<()> {
+    pub fn note_departure(&mut self, from: &Key, to: Destination) -> Result<()> {
         let Some(old) = self.env.store.view().item(from)? else { return Ok(()) };
-        let moved = self.note_move(from, &old, to.clone());
+        let moved = self.note_move(from, &old, to);
         moved.iter().try_for_each(|moved| retained::add(self.replicas, self.env, moved).map(drop))
     }
 }

@@ -63,6 +63,8 @@ pub struct Remains {
     pub later: BTreeMap<Key, Stamp>,
     /// The survivors' records of moves into the range.
     pub moves: Vec<Move>,
+    /// Their notes of the batches that had a part in it.
+    pub ended: Vec<super::ended_batches::EndedBatch>,
     /// Blobs that are missing here, and that another survivor has.
     pub elsewhere: BTreeSet<Version>,
     /// What each key goes back to, should its blobs be nowhere. Another survivor has that item's.
@@ -387,6 +389,20 @@ impl Remains {
             if !is_deleted && !moves::has_arrived(replicas, view, &moved)? {
                 let setback = if view.item(&moved.to.key)?.is_some() { Setback::Older } else { Setback::Removed };
                 self.note(moved.to.key, setback);
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it once the kept copy has applied its log.
+    pub(super) fn name_torn_batches(&mut self, replicas: &Replicas, view: &View, span: &Span) -> Result<()> {
+        let open = super::intents::within(view, span).map(|row| row.map(|(_, intent)| intent));
+        let open = open.collect::<Result<Vec<_>>>()?;
+        let open = BTreeSet::from_iter(open.iter().filter(|it| it.aim.changes()).map(|it| it.holder.batch));
+        for note in std::mem::take(&mut self.ended) {
+            let last = replicas.owner(&note.other).filter(|own| own.is_complete()).map(|own| own.stamps.last);
+            if open.contains(&note.batch) || note.had_by.is_none() || note.had_by > last {
+                [note.own, note.other].into_iter().for_each(|key| self.note(key, Setback::Torn));
             }
         }
         Ok(())

@@ -7,7 +7,7 @@
 //!
 //! They lie under [keys](Key::retained) beyond every range. So they are this node's alone, and no client, peer or check sees them.
 
-use super::{Replica, arrivals::Arrival, moves, table::Replicas, trail::Trail};
+use super::{intents, moves, table::Replicas, trail::Trail};
 use crate::env::Env;
 use oncekv_storage::{Record, Result, View};
 use oncekv_types::{Destination, Item, Key, Move, Span, Stamp, Version, format};
@@ -33,8 +33,29 @@ pub fn is_recovered_since(env: &Env, span: &Span, stamp: Stamp) -> bool {
     env.lasting_routes.recovered_within(span).any(|range| range.recovered_at >= Some(stamp))
 }
 
-/// Whether the item's value is not known to be here under a later name, or to have gone to a key that `is_foreign`. It goes by
-/// versions alone, since stamps don't order two ranges.
+/// Whether the key's replica here has all that its range did up to `stamp`, for a move that `began` then.
+fn has_reached(replicas: &Replicas, env: &Env, key: &Key, stamp: Stamp, began: Stamp) -> bool {
+    replicas.owner(key).filter(|own| own.is_complete() && own.stamps.last >= stamp).is_some_and(|own| {
+        let is_recovered = own.range().recovered_at >= Some(began) || is_recovered_since(env, &Span::only(key), began);
+        !is_recovered || own.stamps.kept_moves().is_some_and(|kept| kept.began_after < began && stamp <= kept.had_by)
+    })
+}
+
+/// Whether the move's new name has had the value here. That may have been overwritten, deleted or moved on since.
+fn has_come(replicas: &Replicas, env: &Env, moved: &Move) -> Result<bool> {
+    let (view, Destination { key, version, began, .. }) = (env.store.view(), &moved.to);
+    let Some(own) = replicas.owner(key).filter(|own| own.is_complete()) else { return Ok(false) };
+    let has_its_part = match moves::had_by(replicas, moved) {
+        Some(stamp) => has_reached(replicas, env, key, stamp, *began),
+        None => replicas.arrivals.has(*version),
+    };
+    Ok(has_its_part
+        && !intents::get(view, own, key)?.is_some_and(|intent| intent.takes(*version))
+        && view.item(key)?.is_none_or(|own| !own.needs_repair()))
+}
+
+/// Whether the item's value is not known to be here under a later name, to have been replaced or deleted there, or to have gone to
+/// a key that `is_foreign`. It goes by what is on this node's disk, and compares no stamp with a clock.
 pub fn is_unreplaced(
     replicas: &Replicas,
     env: &Env,
@@ -42,24 +63,29 @@ pub fn is_unreplaced(
     moved: &Move,
     is_foreign: impl Fn(&Key) -> bool,
 ) -> Result<bool> {
-    let mut trail = Trail::from_item(item, vec![moved.clone()]);
-    while trail.is_certain()
-        && let Some(moved) = trail.pop().filter(|it| !is_foreign(&it.to.key))
-    {
+    let (view, mut records) = (env.store.view(), vec![moved.clone()]);
+    if item.version != moved.version {
+        if !has_reached(replicas, env, &moved.from, moved.stamp, moved.to.began) {
+            return Ok(true);
+        }
+        records.extend(moves::leaving(view, &moved.from).collect::<Result<Vec<_>>>()?);
+    }
+    let mut trail = Trail::from_item(item, records);
+    while let Some(moved) = trail.pop() {
         let Destination { key, version, .. } = &moved.to;
-        if held_item(env, key)?.is_some_and(|own| own.version == *version)
-            || trail.go_on(&moved, moves::leaving(env.store.view(), key).collect::<Result<_>>()?)
-        {
+        if is_foreign(key) {
+            return Ok(!trail.is_certain());
+        }
+        let is_held = held_item(env, key)?.is_some_and(|own| own.version == *version);
+        if is_held && trail.is_certain() {
             continue;
         }
-        // It may have come, and been overwritten or deleted.
-        let is_whole = env.store.view().item(key)?.is_none_or(|own| !own.needs_repair());
-        let is_complete = replicas.owner(key).is_some_and(Replica::is_complete);
-        if !(is_whole && is_complete && replicas.arrivals.has(Arrival::Version(*version))) {
+        let has_left = trail.go_on(&moved, moves::leaving(view, key).collect::<Result<_>>()?);
+        if !(is_held || has_left || has_come(replicas, env, &moved)?) {
             return Ok(true);
         }
     }
-    Ok(!trail.is_certain())
+    Ok(false)
 }
 
 /// For the item that the move's old name had here. It goes by what is known here, and errs on the side of keeping the value.
@@ -97,7 +123,7 @@ pub(super) fn add_ahead(replicas: &mut Replicas, env: &mut Env, moved: &Move) ->
     Ok(())
 }
 
-/// The move has given its new name this version, with the value. A later release might miss a checkpoint that has the arrival.
+/// The move has given its new name this version, with the value.
 pub(super) fn release_arrived(replicas: &Replicas, env: &mut Env, version: Version) -> Result<()> {
     let key = Key::retained(version);
     match env.store.view().item(&key)?.and_then(with_move) {

@@ -132,8 +132,8 @@ impl Services {
             Op::Ruling { holder, is_final } => {
                 Box::pin(self.leader.running.rule(&self.cx, holder, is_final)).await.map(Reply::Ruling)
             }
-            Op::Resolve { batch, is_committed, key } => {
-                let step = Box::pin(batches::resolve::in_range(&self.cx, batch, is_committed, key)).await?;
+            Op::Resolve { batch, is_committed, key, had_by } => {
+                let step = Box::pin(batches::resolve::in_range(&self.cx, batch, is_committed, had_by, key)).await?;
                 Ok(Reply::Client(Response::Step(step)))
             }
             Op::ReadState(_) | Op::ReadStates(_) | Op::Withdraw(_) | Op::Backlogged => unreachable!("it needs no task"),

@@ -1,15 +1,12 @@
 //! Drops the note of an [ended batch](ended_batches) once every member of the other range has its part.
 
-use super::{
-    laggards::Survey,
-    moves::{LOOK_EVERY, REST_FACTOR},
-};
+use super::{laggards::Survey, leftovers};
 use crate::{
     cx::Cx,
     records::page,
     replicas::ended_batches::{self, EndedBatch},
     routing::Router,
-    task::{Served, survive},
+    task::Served,
 };
 use bytes::Bytes;
 use oncekv_storage::View;
@@ -19,18 +16,8 @@ use std::sync::Arc;
 pub async fn sweep_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
     let has_any =
         cx.env(|env| ended_batches::within(env.store.view(), &Span::all(), &[]).next().transpose())?.is_some();
-    cx.with(|replicas, _| replicas.may_have_ended_batches |= has_any);
-    let mut rest = LOOK_EVERY;
-    loop {
-        cx.sleep(rest).await;
-        let began = cx.now();
-        if cx.with(|replicas, _| std::mem::take(&mut replicas.may_have_ended_batches))
-            && survive(sweep(&cx, &router, |_| true).await)? != Some(true)
-        {
-            cx.with(|replicas, _| replicas.may_have_ended_batches = true);
-        }
-        rest = LOOK_EVERY.max((cx.now() - began) * REST_FACTOR);
-    }
+    let step = || sweep(&cx, &router, |_| true);
+    leftovers::clear_forever(&cx, has_any, |replicas| &mut replicas.may_have_ended_batches, step).await
 }
 
 /// A note stays for a member that lacks the batch and `counts`, unless the index needs its room. Returns whether none has stayed.

@@ -6,6 +6,7 @@ pub mod ended_batches;
 mod erasure;
 mod expiry;
 pub mod laggards;
+mod leftovers;
 pub mod moves;
 mod orphans;
 pub mod retained;

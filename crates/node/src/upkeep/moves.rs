@@ -170,10 +170,13 @@ pub async fn erase(cx: &Cx, records: &[Move], is_early: bool) -> Served<()> {
     let Some(up_to) = records.iter().map(|moved| moved.stamp).max() else { return Ok(()) };
     await_room(cx, &records[0].from, records.len()).await?;
     // A purge may have erased some since they were listed, and the entry would bring their names back.
-    let view = cx.env(|env| env.store.view().clone());
-    let left = records.iter().filter_map(|moved| moves::get(&view, &moved.name()).transpose());
-    let names = left.map(|moved| Ok(moved?.name())).collect::<Result<Vec<_>>>()?;
-    drop(view);
+    let mut names = Vec::from_iter(records.iter().map(Move::name));
+    let look_up = |view: &View, names: Vec<MoveName>| -> Result<Vec<_>> {
+        names.iter().filter_map(|name| moves::get(view, name).transpose()).map(|row| Ok(row?.name())).collect()
+    };
+    // The first look brings them into the index's cache. No purge can come between the second and the proposal.
+    names = cx.read_index(&cx.env(|env| env.store.view().clone()), move |view| look_up(view, names)).await?;
+    names = cx.env(|env| look_up(env.store.view(), names))?;
     if names.is_empty() {
         return Ok(());
     }

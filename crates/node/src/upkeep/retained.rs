@@ -1,8 +1,8 @@
 //! Releases each [retained] value once this node has no need of it.
 
 use super::{
-    ended_batches,
-    moves::{ASKED_AT_ONCE, LOOK_EVERY, REST_FACTOR, ask},
+    leftovers,
+    moves::{ASKED_AT_ONCE, ask},
 };
 use crate::{
     cx::Cx,
@@ -14,12 +14,9 @@ use crate::{
 use futures_util::{StreamExt, stream};
 use oncekv_service::{Request, Response, Stray};
 use oncekv_storage::{Result, View};
-use oncekv_types::{Destination, Item, Key, Move, Span};
+use oncekv_types::{Destination, Format, Item, Key, Move, Span};
 use oncekv_wire::Op;
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 pub enum Verdict {
     /// This node lacks a key that may have the value now.
@@ -30,31 +27,9 @@ pub enum Verdict {
 
 pub async fn release_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
     let has_any = cx.env(|env| env.store.view().keys(&Span::retained()).next().transpose())?.is_some();
-    cx.with(|replicas, _| replicas.may_retain |= has_any);
-    let mut rest = LOOK_EVERY;
-    loop {
-        cx.sleep(rest).await;
-        let began = cx.now();
-        if cx.with(|replicas, _| std::mem::take(&mut replicas.may_retain)) {
-            let has_released = AtomicBool::new(false);
-            let is_needless = async |(item, moved)| {
-                let is_needless = matches!(judge(&cx, &router, item, moved).await?, Verdict::Needless);
-                has_released.fetch_or(is_needless, Relaxed);
-                Ok(is_needless)
-            };
-            if survive(release(&cx, is_needless).await)? != Some(true) {
-                cx.with(|replicas, _| replicas.may_retain = true);
-            }
-            if has_released.load(Relaxed) {
-                // A restart would bring them back, and with the other replicas lost nothing could tell them from strays.
-                cx.env(|env| env.store.request_checkpoint());
-                // The notes of those moves would call them torn. This may have to wait for a range, and so comes second.
-                survive(ended_batches::sweep(&cx, &router, |_| true).await)?;
-                cx.env(|env| env.store.request_checkpoint());
-            }
-        }
-        rest = LOOK_EVERY.max((cx.now() - began) * REST_FACTOR);
-    }
+    let is_needless =
+        async |(item, moved): (Item, Move)| Ok(matches!(judge(&cx, &router, item, moved).await?, Verdict::Needless));
+    leftovers::clear_forever(&cx, has_any, |replicas| &mut replicas.may_retain, || release(&cx, &is_needless)).await
 }
 
 /// For a node whose replicas have all caught up, so that only strays are needed. Returns whether there are none.
@@ -146,7 +121,13 @@ where
         while !keys.is_empty() && !cx.env(|env| env.store.allows_step(keys.len())) {
             cx.tick().await;
         }
-        cx.with(|replicas, env| keys.iter().try_for_each(|key| retained::release(replicas, env, key)))?;
+        cx.with(|replicas, env| {
+            // A restart would bring them back, and the records of format 7 don't tell them from strays.
+            if !keys.is_empty() && env.formats.active() < Format::EIGHTH {
+                env.store.request_checkpoint();
+            }
+            keys.iter().try_for_each(|key| retained::release(replicas, env, key))
+        })?;
     }
     Ok(are_all_gone)
 }

@@ -228,7 +228,7 @@ fn a_point_that_saw_a_batch_early_ends_with_a_rollback_that_undoes_it_and_outlas
         let is_prepared = Rc::new(Cell::new(false));
         let seen = is_prepared.clone();
         cluster.script.censor = Some(Box::new(move |_, _, message| {
-            seen.set(seen.get() || matches!(message, Message::Return { result: Ok(Reply::Prepared(_)), .. }));
+            seen.set(seen.get() || matches!(message, Message::Return { result: Ok(Reply::Prepared(..)), .. }));
             carries(message, |command| matches!(command, Command::Resolve(_)))
         }));
         let sent = cluster.submit(home, moved);

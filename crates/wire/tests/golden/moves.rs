@@ -5,7 +5,7 @@ use oncekv_types::{Destination, Key, Move, MoveName, RowHorizons, Stamp};
 use oncekv_wire::{Clause, Deed};
 
 pub fn destination() -> Destination {
-    Destination { key: key(), version: UNIQUE, began: Stamp(1) }
+    Destination { key: key(), version: UNIQUE, began: Stamp(1), had_by: None }
 }
 
 pub fn moved() -> Move {
@@ -25,6 +25,9 @@ fn the_record_of_a_move() {
     golden.record(oncekv_wire::Entry { term, command: "c".into(), value: None, kept: false, moved });
     golden.record(RowHorizons { has_moves: true, ..RowHorizons::default() });
     golden.record(RowHorizons { last_unrecorded_move: Stamp(5), ..RowHorizons::default() });
+    golden.record(Destination { had_by: Some(Stamp(3)), ..destination() });
+    let kept_moves = Some(oncekv_types::KeptMoves { began_after: Stamp(1), had_by: Stamp(3) });
+    golden.record(RowHorizons { kept_moves, ..RowHorizons::default() });
     insta::assert_snapshot!(golden);
 }
 

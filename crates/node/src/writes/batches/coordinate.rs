@@ -19,10 +19,11 @@ use crate::{
 };
 use futures_channel::oneshot;
 use futures_util::future::{Either, join_all, select};
+use itertools::Itertools;
 use oncekv_replication::{Action, BatchPhase, WriteCommand};
 use oncekv_types::{
-    Batch, BatchId, BatchOutcome, Change, Error, Generation, Key, Limit, MAX_KEY_BYTES, Moment, Outcome, Span, Version,
-    Write,
+    Batch, BatchId, BatchOutcome, Change, Error, Generation, Key, Limit, MAX_KEY_BYTES, Moment, Outcome, Span, Stamp,
+    Version, Write,
 };
 use oncekv_wire::{Holder, Op, Prepare, Refusal, Reply, Section};
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -42,6 +43,8 @@ struct Try<'a> {
     conflicts: u32,
     /// Where it may have left intents.
     touched: Vec<Span>,
+    /// See [`BatchPhase::Commit`].
+    had_by: Option<Stamp>,
 }
 
 fn span_of(section: &Section) -> Span {
@@ -86,8 +89,16 @@ impl Leader {
             let holder = Holder { batch: id, home: home.clone() };
             let proposer = Proposer { range, term, holder: holder.clone(), waiter: waiter.clone(), expiry };
             let deadline = began + FIND_WITHIN;
-            let mut this =
-                Try { batch: &batch, proposer, generation, last: &last, deadline, conflicts, touched: Vec::new() };
+            let mut this = Try {
+                batch: &batch,
+                proposer,
+                generation,
+                last: &last,
+                deadline,
+                conflicts,
+                touched: Vec::new(),
+                had_by: None,
+            };
             self.running.begin(id);
             let ending = self.try_batch(&mut this).await;
             self.running.end(id);
@@ -142,6 +153,7 @@ impl Leader {
         let phase = BatchPhase::Commit {
             prepared: outline(&prepared, self.cx.env(|env| entry_bytes(env)) / 4),
             generation: this.generation,
+            had_by: this.had_by,
         };
         let fate = self.propose_section(&this.proposer, section, phase, this.last.clone()).await?;
         let committed = Fate::Written(Outcome::Batch(BatchOutcome::Applied(this.proposer.holder.batch)));
@@ -180,12 +192,9 @@ impl Leader {
             Halt::Failed(_) => 2,
             Halt::Conflict => 3,
         };
-        join_all(sent)
-            .await
-            .into_iter()
-            .filter_map(Result::err)
-            .min_by_key(rank)
-            .map_or(Ok((own, prepared, reservation)), Err)
+        let (stamps, halts): (Vec<_>, Vec<_>) = join_all(sent).await.into_iter().partition_result();
+        this.had_by = stamps.into_iter().reduce(|one, other| Some(one?.max(other?))).flatten();
+        halts.into_iter().min_by_key(rank).map_or(Ok((own, prepared, reservation)), Err)
     }
 
     fn has_receipt(&self, write: &WriteCommand) -> oncekv_storage::Result<bool> {
@@ -198,7 +207,7 @@ impl Leader {
     }
 
     /// Has the section prepared. If no answer comes, the try must end: a second copy could lock keys that the batch has already changed.
-    async fn send(&self, this: &Try<'_>, section: Section, waits: bool) -> Result<(), Halt> {
+    async fn send(&self, this: &Try<'_>, section: Section, waits: bool) -> Result<Option<Stamp>, Halt> {
         let key = section.clauses[0].key.clone();
         let lead @ Lead { range, term, node, .. } = self.router.find_leader(&key, this.deadline).await?;
         let callee = self.cx.env(|env| env.peers.vitals(env.first_hop(node)).expect("it was just found up").boot);
@@ -216,8 +225,8 @@ impl Leader {
         )
         .await
         {
-            Either::Left((Ok(Reply::Prepared(BatchOutcome::Applied(_))), _)) => Ok(()),
-            Either::Left((Ok(Reply::Prepared(outcome)), _)) => Err(Halt::Refused(outcome)),
+            Either::Left((Ok(Reply::Prepared(BatchOutcome::Applied(_), stamp)), _)) => Ok(stamp),
+            Either::Left((Ok(Reply::Prepared(outcome, _)), _)) => Err(Halt::Refused(outcome)),
             Either::Left((Ok(Reply::Conflict), _)) => Err(Halt::Conflict),
             Either::Left((Err(fail @ Fail::Refused(Refusal::Failed(_))), _)) => Err(fail.into()),
             _ => Err(self.router.await_other_route(&key, lead, this.deadline).await.err().unwrap_or(Fail::Lost).into()),
@@ -228,7 +237,7 @@ impl Leader {
         if !spans.is_empty() {
             let (this, (done, resolved)) = (self.clone(), oneshot::channel::<()>());
             self.cx.spawn(async move {
-                resolve::everywhere(&this.cx, &this.router, holder.batch, is_committed, spans).await?;
+                resolve::everywhere(&this.cx, &this.router, &holder, is_committed, spans).await?;
                 drop(done);
                 if is_committed { resolve::erase_decision(&this.cx, holder).await } else { Ok(()) }
             });

@@ -181,7 +181,7 @@ fn name_destinations(env: &Env, batch: &Batch, id: BatchId, units: &mut [Unit]) 
     for source in clauses.filter(|clause| clause.is_source && clause.deed == Deed::Delete) {
         let operation = usize::from(source.operation.expect("a source has one"));
         let (key, began) = (batch.operations[operation].key.clone(), Stamp::at(env.clock.time()));
-        source.moves_to = Some(Box::new(Destination { key, version: id.version(operation), began }));
+        source.moves_to = Some(Box::new(Destination { key, version: id.version(operation), began, had_by: None }));
     }
 }
 

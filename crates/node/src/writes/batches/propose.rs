@@ -62,7 +62,10 @@ impl Leader {
         }
         let last = (self.cx.env(|env| env.unique()), WriteCommand::new(key.clone(), Action::Nothing));
         match self.propose_section(&proposer, section, BatchPhase::Prepare { waits }, last).await? {
-            Some(Fate::Written(Outcome::Batch(outcome))) => Ok(Reply::Prepared(outcome)),
+            Some(Fate::Written(Outcome::Batch(outcome))) => Ok(self.cx.with(|replicas, env| {
+                let own = replicas.get(range).filter(|_| env.formats.active() >= oncekv_types::Format::EIGHTH);
+                Reply::Prepared(outcome, own.map(|own| own.stamps().last))
+            })),
             Some(Fate::Conflict) => Ok(Reply::Conflict),
             Some(Fate::Refused(error)) => Err(error.into()),
             Some(_) => Err(self.cx.elsewhere(&key)),

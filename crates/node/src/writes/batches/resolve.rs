@@ -9,7 +9,7 @@ use crate::{
     reads,
     replicas::{
         Fate, cost,
-        intents::{Aim, Intent},
+        intents::{self, Aim, Intent},
     },
     routing::{Router, Who},
     task::{FIND_WITHIN, Fail, Served, Shared, survive},
@@ -18,7 +18,7 @@ use futures_util::future::join_all;
 use oncekv_replication::{Command, Resolution};
 use oncekv_service::Response;
 use oncekv_storage::{Claim, Room};
-use oncekv_types::{BatchId, Key, Span, Step};
+use oncekv_types::{BatchId, Key, Span, Stamp, Step};
 use oncekv_wire::{Holder, Op, Reply, Ruling};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,10 +29,14 @@ use std::{
 pub(super) async fn everywhere(
     cx: &Cx,
     router: &Router,
-    batch: BatchId,
+    holder: &Holder,
     is_committed: bool,
     mut spans: Vec<Span>,
 ) -> Served<()> {
+    let had_by = cx.with(|replicas, env| {
+        let prepared_by = intents::decision(env.store.view(), holder)?.and_then(|decision| decision.had_by);
+        Served::Ok(prepared_by.zip(replicas.serving(&holder.home)).map(|(stamp, home)| stamp.max(home.stamps().last)))
+    })?;
     // One call covers a whole range.
     spans.sort_by(|one, other| one.start.cmp(&other.start));
     spans.dedup_by(|next, last| {
@@ -43,7 +47,7 @@ pub(super) async fn everywhere(
     });
     let walk = |mut span: Span| async move {
         while !span.is_empty() {
-            let op = Op::Resolve { batch, is_committed, key: span.start.clone() };
+            let op = Op::Resolve { batch: holder.batch, is_committed, key: span.start.clone(), had_by };
             match router.call(&span.start, Who::Leader, cx.now() + FIND_WITHIN, op).await? {
                 (_, Reply::Client(Response::Step(step))) => span.start = step.next,
                 _ => return Err(Fail::Lost),
@@ -55,7 +59,7 @@ pub(super) async fn everywhere(
 }
 
 /// Serves [`Op::Resolve`].
-pub async fn in_range(cx: &Cx, batch: BatchId, is_committed: bool, key: Key) -> Served<Step> {
+pub async fn in_range(cx: &Cx, batch: BatchId, is_committed: bool, had_by: Option<Stamp>, key: Key) -> Served<Step> {
     let span = cx.with(|replicas, _| replicas.serving(&key).map(|own| own.range().span.clone()));
     // All of the range, or a staged value could be seen without the intent that takes it.
     let span = reads::confirm(cx, &Span { end: Key::END, ..span.ok_or_else(|| cx.elsewhere(&key))? }).await?;
@@ -66,10 +70,10 @@ pub async fn in_range(cx: &Cx, batch: BatchId, is_committed: bool, key: Key) -> 
     let is_own = move |intent: &Intent| intent.holder.batch == batch && !matches!(intent.aim, Aim::Committed(_));
     let own = reads::locks::within_all(cx, std::slice::from_ref(&span), is_own).await?;
     let count = own.len() as u64;
-    let mut commands = resolutions(batch, is_committed, &own, cx.env(|env| entry_bytes(env)));
+    let mut commands = resolutions(batch, is_committed, had_by, &own, cx.env(|env| entry_bytes(env)));
     // Its room is no longer set aside after a restart, or a long wait. One key at a time, merges can make room for the next.
     if !commands.iter().all(|command| fits_at_once(cx, &key, command)) {
-        commands = resolutions(batch, is_committed, &own, 0);
+        commands = resolutions(batch, is_committed, had_by, &own, 0);
     }
     for command in commands {
         propose(cx, &key, command).await?;
@@ -85,7 +89,13 @@ fn fits_at_once(cx: &Cx, key: &Key, command: &Command) -> bool {
 }
 
 /// The intent of a key that is taken goes only with that of its taker.
-fn resolutions(batch: BatchId, is_committed: bool, own: &[(Key, Intent)], most_bytes: usize) -> Vec<Command> {
+fn resolutions(
+    batch: BatchId,
+    is_committed: bool,
+    had_by: Option<Stamp>,
+    own: &[(Key, Intent)],
+    most_bytes: usize,
+) -> Vec<Command> {
     let taken_by = |intent: &Intent| match &intent.aim {
         Aim::Take(taking) if is_committed => Some(taking.from.clone()),
         _ => None,
@@ -97,7 +107,7 @@ fn resolutions(batch: BatchId, is_committed: bool, own: &[(Key, Intent)], most_b
     let (mut resolutions, mut bytes) = (Vec::new(), most_bytes);
     for (key, intent) in own.iter().filter(|(key, _)| !all_taken.contains(key)) {
         if bytes >= most_bytes {
-            resolutions.push(Resolution { batch, is_committed, keys: Vec::new(), taken: Vec::new() });
+            resolutions.push(Resolution { batch, is_committed, keys: Vec::new(), taken: Vec::new(), had_by });
             bytes = 0;
         }
         let (last, taken) = (resolutions.last_mut().expect("one has been begun"), taken_by(intent));
@@ -169,11 +179,11 @@ pub async fn sweep_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
 
 async fn sweep(cx: &Cx, router: &Router, key: Key, Intent { holder, aim, .. }: Intent) -> Served<()> {
     if let Aim::Committed(spans) = aim {
-        everywhere(cx, router, holder.batch, true, spans).await?;
+        everywhere(cx, router, &holder, true, spans).await?;
         return erase_decision(cx, holder).await;
     }
     match reads::locks::ask_home(cx, router, &holder, true).await? {
         Ruling::Open => Ok(()),
-        ruling => in_range(cx, holder.batch, ruling == Ruling::Committed, key).await.map(drop),
+        ruling => in_range(cx, holder.batch, ruling == Ruling::Committed, None, key).await.map(drop),
     }
 }

@@ -523,7 +523,7 @@ pub const BUGS: [Bug; 92] = [
         name: "erase-decision-early",
         edit: (
             "crates/node/src/writes/batches/resolve.rs",
-            "everywhere(cx, router, holder.batch, true, spans).await?;",
+            "everywhere(cx, router, &holder, true, spans).await?;",
             "drop(spans);",
         ),
     },

@@ -13,7 +13,8 @@ fn prepare_only(cluster: &mut Cluster, from: &str, to: &str) {
     let (is_prepared, moved) = (Rc::new(Cell::new(false)), rename(cluster, from, to));
     let seen = is_prepared.clone();
     cluster.script.censor = Some(Box::new(move |_, _, message| {
-        let is_news = matches!(message, Message::Return { result: Ok(Reply::Prepared(BatchOutcome::Applied(_))), .. });
+        let is_news =
+            matches!(message, Message::Return { result: Ok(Reply::Prepared(BatchOutcome::Applied(_), _)), .. });
         is_news && !seen.replace(true)
     }));
     let leader = members(cluster, from.max(to))[0];
@@ -146,7 +147,7 @@ fn a_new_leader_s_write_gives_way_to_a_prepare_that_it_has_inherited() {
                 told.extend(matches!(&message.body, Body::Append { entries, .. } if !entries.is_empty()).then_some(to));
                 is_late
             }
-            Message::Return { result: Ok(Reply::Prepared(_)), .. } => cut.replace(true),
+            Message::Return { result: Ok(Reply::Prepared(..)), .. } => cut.replace(true),
             Message::Call { op: Op::Resolve { .. }, .. } => true,
             _ => false,
         }));

@@ -652,25 +652,56 @@ fn an_edited_value_whose_names_are_both_taken_is_saved() {
 
 #[test]
 fn no_moved_value_comes_back_if_the_survivor_has_caught_up_and_is_killed_soon_after() {
+    for (keeps_log, rest) in [(true, secs(3)), (true, ms(0)), (false, ms(0))] {
+        tell_on_ranges(3, keeps_log, |cluster| {
+            let [leader, other, behind] = members(cluster, "front-z");
+            cluster.kill(behind);
+            cluster.sleep(secs(3));
+            version(cluster.put(leader, &name(0), 100));
+            rename(cluster, &name(0), "front-y");
+            rename(cluster, &name(1), "front-z");
+            // Its old name is the home, and its next move is within one range.
+            rename(cluster, &name(NAMES - 1), "front-0");
+            rename(cluster, "front-0", "front-0-next");
+            ["front-z", "front-0-next"].into_iter().for_each(|name| _ = cluster.delete(leader, name).unwrap());
+            cluster.sleep(secs(3));
+            // So that only its own disk can tell it what has become of them.
+            let asks =
+                |message: &Message| matches!(message, Message::Call { op: Op::Whereabouts(_) | Op::Laggards(_), .. });
+            cluster.script.censor =
+                Some(Box::new(move |sender, _, message| rest.is_zero() && sender == behind && asks(message)));
+            cluster.start(behind);
+            cluster.wait_until_healthy();
+            cluster.eventually("not verified", Cluster::verify);
+            cluster.sleep(rest);
+            let named = kill_all_and_recover(cluster, behind, [leader, other]);
+            let names = [&name(0), &name(1), &name(NAMES - 1), "front-z", "front-0", "front-0-next"];
+            assert_eq!((names.map(|name| value_of(cluster, name)), named), ([None; 6], [].into()));
+        });
+    }
+}
+
+/// Returns the keys that the recovery names. It must save no value.
+fn kill_all_and_recover(cluster: &mut Cluster, survivor: usize, lost: [usize; 2]) -> BTreeSet<Key> {
+    cluster.kill(survivor);
+    lost.into_iter().for_each(|node| cluster.destroy(node));
+    cluster.script = Default::default();
+    cluster.start(survivor);
+    let (named, saved) = cluster.recover_and_list();
+    lost.into_iter().for_each(|node| cluster.take_over(node));
+    assert_eq!(saved, []);
+    named
+}
+
+/// The checkpoint has the batch and its notes, so no replay brings it again.
+#[test]
+fn a_recovery_names_no_whole_batch_though_the_survivor_is_killed_just_after_a_checkpoint() {
     tell_on_ranges(3, true, |cluster| {
-        let [leader, other, behind] = members(cluster, "front-z");
-        cluster.kill(behind);
-        cluster.sleep(secs(3));
-        version(cluster.put(leader, &name(0), 100));
-        rename(cluster, &name(0), "front-y");
-        rename(cluster, &name(1), "front-z");
-        cluster.insist(Request::Write(Cluster::write_of("front-z", None)));
-        cluster.sleep(secs(3));
-        cluster.start(behind);
-        cluster.wait_until_healthy();
-        cluster.eventually("not verified", Cluster::verify);
-        cluster.sleep(secs(3));
-        cluster.kill(behind);
-        [leader, other].into_iter().for_each(|node| cluster.destroy(node));
-        cluster.start(behind);
-        let (named, saved) = cluster.recover_and_list();
-        [leader, other].into_iter().for_each(|node| cluster.take_over(node));
-        assert_eq!([&name(0), &name(1), "front-z"].map(|name| value_of(cluster, name)), [None; 3]);
-        assert_eq!((named.len(), saved.len()), (0, 0), "{named:?}");
+        let asks = |message: &Message| matches!(message, Message::Call { op: Op::Laggards(_), .. });
+        cluster.script.censor = Some(Box::new(move |_, _, message| asks(message)));
+        let puts = ["front-0", "front-z"].map(|name| super::put(cluster, name, 100));
+        applied(cluster.call(0, batch(puts.into())));
+        cluster.sleep(secs(40));
+        assert_eq!(kill_all_and_recover(cluster, 0, [1, 2]), [].into());
     });
 }

@@ -230,7 +230,8 @@ fn an_undone_date_does_not_hold_for_the_value_of_a_batch_that_ends_after_the_rol
     let puts = batch(writes.map(|write| cluster.batched(write)).into());
     let is_prepared = Cell::new(false);
     cluster.script.censor = Some(Box::new(move |_, _, message| {
-        is_prepared.set(is_prepared.get() || matches!(message, Message::Return { result: Ok(Reply::Prepared(_)), .. }));
+        is_prepared
+            .set(is_prepared.get() || matches!(message, Message::Return { result: Ok(Reply::Prepared(..)), .. }));
         is_prepared.get() && matches!(message, Message::Call { .. })
     }));
     let sent = cluster.submit(home, puts);
