@@ -400,7 +400,7 @@ impl Remains {
         let open = open.collect::<Result<Vec<_>>>()?;
         let open = BTreeSet::from_iter(open.iter().filter(|it| it.aim.changes()).map(|it| it.holder.batch));
         for note in std::mem::take(&mut self.ended) {
-            let last = replicas.owner(&note.other).filter(|own| own.is_complete()).map(|own| own.stamps.last);
+            let last = replicas.owner(&note.other).map(|own| own.stamps.last);
             if open.contains(&note.batch) || note.had_by.is_none() || note.had_by > last {
                 [note.own, note.other].into_iter().for_each(|key| self.note(key, Setback::Torn));
             }
