@@ -6,8 +6,8 @@
 
 **Cause.** `StrayStep::Read` is answered with `Response::Found`. `/v1/maintenance` sends that as JSON, which leaves out a `Value`'s bytes. The command doesn't compare them with the fingerprint. The simulator sends no JSON, so its stories pass.
 
-**Fix.** The bytes have an answer of their own, in parts. The command compares them with the fingerprint before it saves and drops the value.
+**Fix.** The bytes have an answer of their own, which is not JSON. The command compares them with the fingerprint before it saves and drops the value.
 
-**Test.** `the_bytes_of_a_nameless_value_reach_the_command`.
+**Test.** `recover_saves_moved_values_whose_names_are_taken_and_no_purge_takes_their_pieces_first`.
 
 **Cost.** None.

@@ -164,6 +164,24 @@ impl Client {
         self.send_json(Call { repeatable: true, ..Call::new(method, path.into()) }, body).await
     }
 
+    /// The same, for an answer that is not JSON, and may be too large to hold in memory. It goes to `sink` as it arrives.
+    #[doc(hidden)]
+    pub async fn call_for_bytes(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        mut sink: impl FnMut(&[u8]) -> std::io::Result<()>,
+    ) -> Result<std::io::Result<()>, Error> {
+        let body = Payload::Whole(serde_json::to_vec(body).map_err(Error::invalid)?.into());
+        let mut answer = self.0.open(&Call { body, ..Call::new(Method::POST, path.into()) }).await?.into_body();
+        while let Some(chunk) = answer.next_chunk().await.map_err(Error::Unavailable)? {
+            if let Err(error) = sink(&chunk) {
+                return Ok(Err(error));
+            }
+        }
+        Ok(Ok(()))
+    }
+
     async fn send_json<T: DeserializeOwned>(&self, call: Call, body: Option<&impl Serialize>) -> Result<T, Error> {
         let body = body.map(serde_json::to_vec).transpose().map_err(Error::invalid)?.unwrap_or_default();
         let call = Call { body: Payload::Whole(body.into()), ..call };

@@ -8,8 +8,8 @@ use crate::{
 use bytes::Bytes;
 use http::StatusCode;
 use oncekv_access::KeySpec;
-use oncekv_gate::Upload;
-use oncekv_service::{ClusterStatus, NodeStatus, Request, Response};
+use oncekv_gate::{Download, Upload};
+use oncekv_service::{ClusterStatus, NodeStatus, Request, Response, Stray, StrayStep};
 use oncekv_types::{
     Change, Condition, Error, ForgottenFolders, Format, Key, NodeInfo, PageSize, Scan, ScanEntry, Span, Value, Write,
     drain_key, forgotten_folders_key, forgotten_key, format, former_folder_of, former_folders, node_key,
@@ -160,6 +160,23 @@ impl Api {
             self.access.release_own_key(&call.grant).await;
         }
         Ok(body::json(&response))
+    }
+
+    /// All the bytes of a moved value that a node has kept. Its old name is the key whose pieces are kept meanwhile.
+    pub(crate) async fn read_stray(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        let (node, Stray { id, old_name, .. }) = self.read_json(call, upload).await?;
+        let found = call.service.call(Request::Strays { node, step: StrayStep::Read(id) }).await?;
+        let Response::Found { item, value: Some(value) } = found else { return Err(Error::Unavailable.into()) };
+        let (large, size_bytes) = (self.large(call), oncekv_large::size_bytes(&item));
+        let content = large.read_whole(&old_name, Download { item, bytes: value.bytes().clone(), start: 0 }).await?;
+        let content =
+            content.ok_or_else(|| Failure::new(StatusCode::GONE, "pieces_lost", "some of its pieces are gone"))?;
+        let mut reply = body::empty(StatusCode::OK);
+        reply
+            .headers_mut()
+            .insert(http::header::CONTENT_TYPE, http::HeaderValue::from_static("application/octet-stream"));
+        reply.headers_mut().insert(http::header::CONTENT_LENGTH, size_bytes.into());
+        Ok(body::with_content(reply, content))
     }
 
     async fn full_status(&self) -> Result<ClusterStatus, Failure> {

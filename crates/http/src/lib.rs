@@ -322,6 +322,7 @@ impl Api {
             ResumeRepair => self.resume_repair(&call).await,
             RequireFormat => self.require_format(&call, name).await,
             Maintain => self.maintain(&call, upload).await,
+            ReadStray => self.read_stray(&call, upload).await,
             CollectPieces => self.collect_pieces(&call, upload).await,
             AuditPieces => self.audit_pieces(&call, upload).await,
         }

@@ -64,6 +64,7 @@ pub(crate) enum Handler {
     Maintain,
     CollectPieces,
     AuditPieces,
+    ReadStray,
 }
 
 #[derive(Clone, Copy)]
@@ -176,6 +177,7 @@ pub static ROUTES: &[Route] = {
         admin("POST", "/v1/maintenance", Maintain).alone(),
         admin("POST", "/v1/maintenance/pieces", CollectPieces),
         admin("POST", "/v1/maintenance/audit", AuditPieces),
+        admin("POST", "/v1/maintenance/stray", ReadStray).alone(),
     ]
 };
 

@@ -2,12 +2,13 @@
 //! ranges, and only some of those may have lost writes. It can also bring back a key that a record no longer lists, which this mends.
 
 use crate::{
-    Large, Manifest, PIECE_BYTES,
+    Content, Large, Manifest, PIECE_BYTES,
     calls::Store,
     holders::LOOKUPS_AT_ONCE,
     layout::{self, Slice, Summary},
 };
 use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
+use oncekv_gate::Download;
 use oncekv_service::Service;
 use oncekv_types::{Error, Item, Key, Order, ScanEntry, Span, Version};
 use serde::{Deserialize, Serialize};
@@ -79,6 +80,22 @@ impl Audit {
 }
 
 impl Large {
+    /// For a value that no key has any more, and that `key` has had. `None` if a piece is missing.
+    pub async fn read_whole(&self, key: &Key, found: Download) -> Result<Option<Content>, Error> {
+        let (_meanwhile, mut checked) = (self.keep_alive(Span::only(key)), None);
+        while layout::is_large(&found.item) {
+            let (manifest, until) = (Manifest::decode(&found.bytes)?, Instant::now() + STEP);
+            match self.store.find_pieces(&found.item, manifest, checked, until).await? {
+                Finding::Whole => break,
+                Finding::Broken => return Ok(None),
+                Finding::WholeUpTo(version, offset) => checked = Some((version, offset)),
+            }
+            self.caller.renew_time();
+        }
+        let all = 0..layout::size_bytes(&found.item);
+        self.read(key, found, all).await.map(Some)
+    }
+
     /// For the row that the key has in that place once all that is staged has been installed. It works for about a second.
     pub async fn audit_row(
         &self,

@@ -18,7 +18,7 @@ use crate::{
     strays::{Search, Unnamed},
 };
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
-use oncekv_service::Service;
+use oncekv_service::{Request, Service};
 use oncekv_types::{Condition, Error, Item, Key, NodeId, ScanEntry, Value, Version};
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -382,8 +382,16 @@ impl Round<'_> {
 }
 
 impl Store {
-    /// Does nothing unless its record is still at `version`.
+    /// Does nothing unless its record is still at `version`. It fails while `recover` may yet give the value a name.
     pub(crate) async fn delete_bundle(&self, bundle: BundleId, record: &Record, version: Version) -> Result<(), Error> {
+        if record.may_have_moved() {
+            let names = record.keys().filter(|_| !record.may_lack_names()).cloned().collect();
+            self.service().call(Request::RuleOutStrays(names)).await?;
+            // It may have got one just now.
+            if self.is_current(bundle, record).await? {
+                return Ok(());
+            }
+        }
         if self.delete(&bundle.record(), Condition::version(version)).await? {
             self.delete_pieces(bundle, record).await?;
         }

@@ -18,7 +18,7 @@ pub(crate) type Unnamed = BTreeMap<BundleId, Vec<u64>>;
 
 /// One walk over all clients' keys, for the manifests of some bundles.
 ///
-/// No manifest is written, copied or moved while its record is gone. So a bundle that the walk doesn't
+/// No manifest is written, copied or moved while its record is gone, but by `recover`, which must have none left. So a bundle that the walk doesn't
 /// meet is no value's.
 pub(crate) struct Search {
     sought: Unnamed,
@@ -29,8 +29,11 @@ pub(crate) struct Search {
 impl Search {
     pub async fn begin(store: &Store, sought: Unnamed) -> Result<Self, Error> {
         let all = Span::prefix(Key::new(Space::User, ""));
-        let mut ahead = if sought.is_empty() { Vec::new() } else { store.by_range(all).await? };
-        ahead.reverse();
+        let mut ahead = Vec::new();
+        if !sought.is_empty() {
+            store.service().call(Request::RuleOutStrays(Vec::new())).await?;
+            ahead.extend(store.by_range(all).await?.into_iter().rev());
+        }
         Ok(Self { sought, ahead })
     }
 

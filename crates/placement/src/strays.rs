@@ -3,7 +3,7 @@
 //! Invariant: a node lets a stray go only once a key has it, or it has been saved. So this can be cut short, and run again.
 
 use oncekv_service::{Answer, Request, Response, Stray, StrayStep};
-use oncekv_types::{Item, Key, NodeId, Value};
+use oncekv_types::{Key, NodeId};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -17,23 +17,23 @@ const MOST_ROUNDS: usize = 4;
 /// A stray, and the nodes that have it.
 pub type Held = (Stray, Vec<NodeId>);
 
-pub enum Fate {
-    Named(Key),
-    /// No name is both free and safe for it. The nodes drop it once the caller has taken it.
-    Nameless(Box<Item>, Value),
+/// It takes each step to the cluster, so that the command and the simulator share them.
+#[expect(async_fn_in_trait, reason = "a recovery runs on its caller's task")]
+pub trait Carrier {
+    /// As for [`crate::rescue::plan`].
+    async fn ask(&mut self, requests: Vec<Request>) -> Result<Vec<Answer>, String>;
+    fn note_name(&mut self, stray: &Stray, name: Key);
+    /// For one that no name is both free and safe for. Returns whether the nodes may drop it.
+    async fn save(&mut self, stray: &Stray, node: NodeId) -> Result<bool, String>;
 }
 
-/// Those that these nodes have, and how many more there may be. `ask` is as for [`crate::rescue::plan`].
-pub async fn list<E: From<String>>(
-    ask: &mut impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
-    nodes: &[NodeId],
-    only_large: bool,
-) -> Result<(Vec<Held>, u64), E> {
+/// Those that these nodes have, and how many more there may be.
+pub async fn list(carrier: &mut impl Carrier, nodes: &[NodeId], only_large: bool) -> Result<(Vec<Held>, u64), String> {
     let (mut held, mut undecided) = (BTreeMap::<Key, Held>::new(), 0);
     let mut left = Vec::from_iter(nodes.iter().map(|&node| (node, Key::default())));
     while !left.is_empty() {
         let request = |(node, from)| Request::Strays { node, step: StrayStep::List { from, only_large } };
-        let answers = ask(left.iter().cloned().map(request).collect()).await?;
+        let answers = carrier.ask(left.iter().cloned().map(request).collect()).await?;
         for ((node, _), answer) in std::mem::take(&mut left).into_iter().zip(answers) {
             let Ok(Response::Strays(page)) = answer else {
                 undecided += 1;
@@ -48,45 +48,37 @@ pub async fn list<E: From<String>>(
 }
 
 /// Call it once all ranges have been forced. Returns how many may be left, as nodes or ranges don't answer.
-pub async fn settle_all<E: From<String>>(
-    mut ask: impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
-    nodes: &[NodeId],
-    mut take: impl FnMut(&Stray, Fate) -> Result<(), E>,
-) -> Result<u64, E> {
+pub async fn settle_all(carrier: &mut impl Carrier, nodes: &[NodeId]) -> Result<u64, String> {
     let mut rounds = 0;
     loop {
         // The last listing makes the earlier steps durable.
-        let (held, undecided) = list(&mut ask, nodes, false).await?;
+        let (held, undecided) = list(carrier, nodes, false).await?;
         let left = held.len() as u64 + undecided;
         if left == 0 || rounds == MOST_ROUNDS {
             return Ok(left);
         }
         rounds += 1;
-        for (stray, nodes) in give_names(&mut ask, held, &mut take).await? {
-            if let Some((item, value)) = read(&mut ask, nodes[0], &stray).await? {
-                take(&stray, Fate::Nameless(item, value))?;
-                ask(drops(&stray, &nodes)).await?;
-            }
-        }
+        settle(carrier, held).await?;
     }
 }
 
-/// Call it after each range. The pieces of a large value are collected within seconds, once all its names are found to lack it.
-pub async fn name_large<E: From<String>>(
-    mut ask: impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
-    nodes: &[NodeId],
-    mut take: impl FnMut(&Stray, Fate) -> Result<(), E>,
-) -> Result<(), E> {
-    let (held, _) = list(&mut ask, nodes, true).await?;
-    give_names(&mut ask, held, &mut take).await.map(drop)
+/// Call it after each range. Before format 8, the pieces of a large value are collected within seconds, once all its names are found to lack it.
+pub async fn settle_large(carrier: &mut impl Carrier, nodes: &[NodeId]) -> Result<(), String> {
+    let (held, _) = list(carrier, nodes, true).await?;
+    settle(carrier, held).await
+}
+
+async fn settle(carrier: &mut impl Carrier, held: Vec<Held>) -> Result<(), String> {
+    for (stray, nodes) in give_names(carrier, held).await? {
+        if carrier.save(&stray, nodes[0]).await? {
+            carrier.ask(drops(&stray, &nodes)).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns those whose names are taken.
-async fn give_names<E>(
-    ask: &mut impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
-    mut held: Vec<Held>,
-    take: &mut impl FnMut(&Stray, Fate) -> Result<(), E>,
-) -> Result<Vec<Held>, E> {
+async fn give_names(carrier: &mut impl Carrier, mut held: Vec<Held>) -> Result<Vec<Held>, String> {
     // Those with only one name to choose from go first. Otherwise the last to be moved gets a name that several want.
     held.sort_by_key(|(stray, _)| (stray.is_certain, Reverse(stray.stamp)));
     let with_name = |held: Held| (if held.0.is_certain { &held.0.new_name } else { &held.0.old_name }.clone(), held);
@@ -99,11 +91,11 @@ async fn give_names<E>(
             node: nodes[0],
             step: StrayStep::Give { id: stray.id.clone(), name: name.clone() },
         };
-        let answers = ask(tried.iter().map(give).collect()).await?;
+        let answers = carrier.ask(tried.iter().map(give).collect()).await?;
         for ((name, (stray, nodes)), answer) in tried.into_iter().zip(answers).rev() {
             match answer {
                 Ok(Response::Done) => {
-                    take(&stray, Fate::Named(name))?;
+                    carrier.note_name(&stray, name);
                     needless.extend(drops(&stray, &nodes[1..]));
                 }
                 Ok(Response::Written(_)) if name == stray.old_name => nameless.push((stray, nodes)),
@@ -111,27 +103,9 @@ async fn give_names<E>(
                 _ => {}
             }
         }
-        ask(needless).await?;
+        carrier.ask(needless).await?;
     }
     Ok(nameless)
-}
-
-/// `None` unless all of the value has come, and has its checksum.
-async fn read<E>(
-    ask: &mut impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
-    node: NodeId,
-    stray: &Stray,
-) -> Result<Option<(Box<Item>, Value)>, E> {
-    let mut bytes = Vec::new();
-    loop {
-        let request = Request::Strays { node, step: StrayStep::Read(stray.id.clone(), bytes.len() as u32) };
-        let Some(Ok(Response::StrayBytes(item, part))) = ask(vec![request]).await?.pop() else { return Ok(None) };
-        bytes.extend(&part);
-        if part.is_empty() || bytes.len() as u64 >= item.size_bytes() {
-            let value = Value::new(bytes.into());
-            return Ok((value.fingerprint() == item.fingerprint).then_some((item, value)));
-        }
-    }
 }
 
 fn drops(stray: &Stray, nodes: &[NodeId]) -> Vec<Request> {

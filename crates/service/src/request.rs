@@ -140,6 +140,10 @@ pub enum Request {
         #[n(1)]
         step: crate::StrayStep,
     },
+    /// `Done` once it is known that no node keeps a large stray with any of these names, or with any name if there are none.
+    /// It asks others only after a forced recovery, and from format 8. It is never passed on.
+    #[n(181)]
+    RuleOutStrays(#[n(0)] Vec<Key>),
     /// As `Get`, with the value only if it fits. So the caller can set memory aside before it is read.
     #[n(12)]
     GetWithin {
@@ -371,6 +375,7 @@ impl Request {
             | Self::Vouch { .. }
             | Self::SpreadForget(_)
             | Self::DirtyBundles(_)
+            | Self::RuleOutStrays(_)
             | Self::CleanBundles(_)
             | Self::Receipt { .. }
             | Self::Flush(_) => false,
@@ -439,9 +444,6 @@ pub enum Response {
     Setbacks(#[n(0)] Setbacks),
     #[n(180)]
     Strays(#[n(0)] crate::Strays),
-    /// A part of its value. The command gets this as JSON, in which a [`Value`] has no bytes.
-    #[n(181)]
-    StrayBytes(#[n(0)] Box<Item>, #[cbor(n(1), with = "minicbor::bytes")] Vec<u8>),
     #[n(30)]
     Table(#[n(0)] TableReport),
     #[n(50)]

@@ -52,9 +52,9 @@ pub enum StrayStep {
         #[n(1)]
         name: Key,
     },
-    /// `StrayBytes` from this offset on, or `Absent`.
+    /// `Found`, or `Absent`. As JSON, that has none of the value's bytes.
     #[n(2)]
-    Read(#[n(0)] Key, #[n(1)] u32),
+    Read(#[n(0)] Key),
     /// `Done`. **Loses the value.**
     #[n(3)]
     Drop(#[n(0)] Key),

@@ -7,11 +7,8 @@
 
 use crate::{Cluster, Cut, Load, Media, Trouble, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
-use oncekv_placement::{
-    rescue::{self, LEAP, Plan, Rescue, era},
-    strays::{self, Fate},
-};
-use oncekv_service::{Answer, Request, Stray};
+use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
+use oncekv_service::{Answer, Request};
 use oncekv_types::{
     Change, Descriptor, Error, Key, NodeId, Space, Span, Write, recovered_rules_key, unconfirmed_access_key,
     unconfirmed_rules_key,
@@ -368,20 +365,6 @@ impl Cluster {
         Ok(())
     }
 
-    /// What `oncekv recover` does last.
-    pub fn settle_strays(&mut self, via: usize, nodes: &[NodeId]) -> Result<Vec<(Stray, Fate)>, String> {
-        let mut settled = Vec::new();
-        let take = |stray: &Stray, fate| {
-            settled.push((stray.clone(), fate));
-            Ok(())
-        };
-        let left = strays::settle_all(self.asker(via), nodes, take).now_or_never();
-        match left.expect("the cluster runs while it is asked")? {
-            0 => Ok(settled),
-            left => Err(format!("{left} moved values may have no name")),
-        }
-    }
-
     /// What `oncekv recover` would show, asked at any node.
     pub fn preview_recovery(&mut self) -> Result<Vec<Rescue>, String> {
         let via = self.any_node();
@@ -404,7 +387,7 @@ impl Cluster {
         Ok(left)
     }
 
-    fn asker(&mut self, via: usize) -> impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, String> {
+    pub(crate) fn asker(&mut self, via: usize) -> impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, String> {
         async move |requests: Vec<Request>| {
             let calls: Vec<_> = requests.into_iter().map(|request| self.submit(via, request)).collect();
             Ok(calls.into_iter().map(|call| self.wait(call)).collect())

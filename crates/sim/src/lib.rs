@@ -46,6 +46,7 @@ mod script;
 mod seeds;
 mod shape;
 mod stamps;
+mod strays;
 mod succession;
 mod takeover;
 mod torn;

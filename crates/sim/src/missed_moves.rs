@@ -4,7 +4,7 @@
 //! safe ones are taken. Otherwise the node must catch up and retain nothing, and the purge of a folder must erase its documents' old names.
 
 use crate::{Cluster, Dice, Shape, ms, secs};
-use oncekv_placement::{rescue::Plan, strays::Fate};
+use oncekv_placement::rescue::Plan;
 use oncekv_replication::{Command, Proposal};
 use oncekv_service::{Request, Response, Stray};
 use oncekv_types::{
@@ -207,12 +207,10 @@ impl Cluster {
             self.sleep(pause);
         }
         self.confirm_lasting_rules();
-        for (stray, fate) in self.settle_strays(via, &with_strays).expect("not recovered") {
+        for (stray, value) in self.settle_strays(via, &with_strays).expect("not recovered") {
             named.extend([stray.old_name.clone(), stray.new_name.clone()]);
             tracing::info!("settled {stray:?}");
-            if let Fate::Nameless(_, value) = fate {
-                saved.push((stray, value));
-            }
+            saved.extend(value.map(|value| (stray, value)));
         }
         self.accept_losses_of(&rescues);
         (named, saved)

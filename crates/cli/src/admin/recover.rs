@@ -7,7 +7,7 @@ use super::cut_off;
 use super::{
     audit::{LOST_PIECES, find_all_broken},
     describe,
-    strays::{MovedValue, ensure_none_hidden},
+    strays::{Strays, ensure_none_hidden},
 };
 use crate::{
     connect::Cluster,
@@ -127,8 +127,7 @@ impl Options {
         }
         plan.keys_to_check().for_each(warn);
         let (mut setbacks, mut more_in_logs) = (Vec::new(), BTreeMap::<_, u64>::new());
-        let mut moved = Vec::new();
-        let mut take = |stray: &_, fate| MovedValue::take(stray, fate).map(|value| moved.push(value));
+        let mut carrier = Strays { cluster, moved: Vec::new() };
         let advice = |step: &Step| format!("{}; make sure that the other nodes are up, and preview again", step.keys);
         for (step, request) in plan.steps.iter().filter_map(|step| Some((step, step.rescue.preparation()?))) {
             cluster.maintain(request).await.with_context(|| advice(step))?;
@@ -149,9 +148,10 @@ impl Options {
                 *more_in_logs.entry(&step.node).or_default() += more;
             }
             // Whatever fails here is tried again below.
-            _ = strays::name_large(asker(cluster), &plan.with_strays, &mut take).await;
+            _ = strays::settle_large(&mut carrier, &plan.with_strays).await;
         }
-        let unsettled = strays::settle_all(asker(cluster), &plan.with_strays, &mut take).await;
+        let unsettled = strays::settle_all(&mut carrier, &plan.with_strays).await;
+        let moved = carrier.moved;
         let given = BTreeSet::from_iter(moved.iter().filter_map(|value| value.key.as_ref()));
         let setbacks = Vec::from_iter(setbacks.into_iter().map(|(key, setback)| {
             let is_back = setback == Setback::Removed && given.contains(&key);
@@ -216,7 +216,8 @@ impl Plan {
             ensure_none_hidden(cluster, &unreachable).await?;
         }
         let asked = if rescues.is_empty() { &with_strays[..] } else { &[] };
-        let (held, _) = strays::list(&mut asker(cluster), asked, false).await.map_err(anyhow::Error::msg)?;
+        let (held, _) =
+            strays::list(&mut Strays { cluster, moved: Vec::new() }, asked, false).await.map_err(anyhow::Error::msg)?;
         let (nameless_values, steps, unapplied) = (Some(held.len()).filter(|&count| count > 0), Vec::new(), Vec::new());
         let mut plan = Self {
             unreachable,
@@ -381,7 +382,7 @@ fn explain(setback: Setback) -> &'static str {
 }
 
 /// Only the two errors that say something of a range or a node are answers. Any other ends the command.
-fn asker(cluster: &Cluster) -> impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, String> {
+pub(super) fn asker(cluster: &Cluster) -> impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, String> {
     async move |requests: Vec<Request>| {
         let answers = stream::iter(requests).map(async |request| match cluster.maintain(request).await {
             Ok(response) => Ok(Ok(response)),

@@ -1,20 +1,18 @@
 //! Reports what `recover` has done with each moved value that had no name, and saves those for which none is free.
 
-use super::{cut_off::known_nodes, recover::name};
+use super::{
+    cut_off::known_nodes,
+    recover::{asker, name},
+};
 use crate::{connect::Cluster, output::warn};
 use anyhow::bail;
 use futures_util::future::join_all;
-use oncekv_placement::strays::Fate;
-use oncekv_service::{Request, Response, Stray};
-use oncekv_types::{Attributes, Format, NodeInfo, PIECES, Version};
+use oncekv_client::Error;
+use oncekv_placement::strays::Carrier;
+use oncekv_service::{Answer, Request, Response, Stray, StrayStep};
+use oncekv_types::{Attributes, Format, Item, Key, NodeId, NodeInfo, PIECES, checksum_after};
 use serde::Serialize;
-use std::{
-    fs::File,
-    io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
-    path::PathBuf,
-    time::Duration,
-};
+use std::{fs::File, io::Write, path::PathBuf, time::Duration};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
@@ -49,7 +47,7 @@ pub async fn ensure_none_hidden(cluster: &Cluster, unreachable: &[String]) -> an
     }
 }
 
-/// With neither `key` nor `file`, it was a large value, and is lost.
+/// With neither `key` nor `file`, it was a large value that has lost pieces.
 #[derive(Serialize)]
 pub struct MovedValue {
     pub from: String,
@@ -62,39 +60,68 @@ pub struct MovedValue {
     attributes: Option<Attributes>,
 }
 
-impl MovedValue {
+/// What has become of the strays so far.
+pub struct Strays<'a> {
+    pub cluster: &'a Cluster,
+    pub moved: Vec<MovedValue>,
+}
+
+impl Strays<'_> {
     /// Also says so at once, since a later step may fail.
-    pub fn take(stray: &Stray, fate: Fate) -> Result<Self, String> {
+    fn note(&mut self, stray: &Stray, fate: &str) -> &mut MovedValue {
         let (from, to) = (name(&stray.old_name), name(&stray.new_name));
-        let mut moved = Self { from, to, key: None, file: None, attributes: None };
-        let said = match fate {
-            Fate::Named(key) => format!("is now under {}", moved.key.insert(name(&key))),
-            Fate::Nameless(item, _) if item.attributes.contains_key(PIECES) => {
-                "has no free name, and is lost: the pieces of a large value last only while a key has it".into()
-            }
-            Fate::Nameless(item, value) => {
-                let path = save(item.version, value.bytes())
-                    .map_err(|error| format!("can't save a value in the current directory: {error}"))?;
-                moved.attributes = Some(item.attributes);
-                format!(
-                    "has no free name, and is in {}; `oncekv put` stores it again",
-                    moved.file.insert(path).display()
-                )
-            }
-        };
         let which = if stray.is_certain { "The value that was moved" } else { "A value from before the move" };
-        warn(format_args!("{which} from {} to {} {said}", moved.from, moved.to));
-        Ok(moved)
+        warn(format_args!("{which} from {from} to {to} {fate}"));
+        self.moved.push(MovedValue { from, to, key: None, file: None, attributes: None });
+        self.moved.last_mut().expect("it has just been added")
+    }
+
+    /// The file is whole and durable, since the node then drops the value. One of that name can only be from an earlier try.
+    async fn download(&self, stray: &Stray, node: NodeId, item: &Item) -> anyhow::Result<PathBuf> {
+        let directory = std::env::current_dir()?;
+        let path = directory.join(format!("oncekv-recovered-{}", item.version));
+        let (mut file, mut checksum, mut size_bytes) = (tempfile::NamedTempFile::new_in(&directory)?, 0, 0);
+        let write = |chunk: &[u8]| {
+            (checksum, size_bytes) = (checksum_after(checksum, chunk), size_bytes + chunk.len() as u64);
+            file.write_all(chunk)
+        };
+        self.cluster.client.call_for_bytes("/v1/maintenance/stray", &(node, stray), write).await??;
+        let is_whole = (size_bytes, Some(checksum)) == (oncekv_large::size_bytes(item), oncekv_large::checksum(item));
+        anyhow::ensure!(is_whole, "what has arrived is not the value");
+        file.persist(&path)?.sync_all()?;
+        File::open(directory)?.sync_all()?;
+        Ok(path)
     }
 }
 
-/// It is durable, since the node then drops the value. A file of that name can only be from an earlier try.
-fn save(version: Version, bytes: &[u8]) -> io::Result<PathBuf> {
-    let directory = std::env::current_dir()?;
-    let path = directory.join(format!("oncekv-recovered-{version}"));
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    File::open(directory)?.sync_all()?;
-    Ok(path)
+impl Carrier for Strays<'_> {
+    async fn ask(&mut self, requests: Vec<Request>) -> Result<Vec<Answer>, String> {
+        asker(self.cluster)(requests).await
+    }
+
+    fn note_name(&mut self, stray: &Stray, key: Key) {
+        self.note(stray, &format!("is now under {}", name(&key))).key = Some(name(&key));
+    }
+
+    async fn save(&mut self, stray: &Stray, node: NodeId) -> Result<bool, String> {
+        let read = Request::Strays { node, step: StrayStep::Read(stray.id.clone()) };
+        let Some(Ok(Response::Found { mut item, .. })) = self.ask(vec![read]).await?.pop() else { return Ok(false) };
+        let saved = self.download(stray, node, &item).await;
+        item.attributes.remove(PIECES);
+        match saved {
+            Ok(path) => {
+                let fate = format!("has no free name, and is in {}; `oncekv put` stores it again", path.display());
+                let moved = self.note(stray, &fate);
+                (moved.file, moved.attributes) = (Some(path), Some(item.attributes));
+            }
+            Err(error) => match error.downcast_ref() {
+                Some(Error::Refused { code, .. }) if code == "pieces_lost" => {
+                    self.note(stray, "has no free name, and is lost: some of its pieces are gone");
+                }
+                Some(Error::Unavailable(_) | Error::OutcomeUnknown(_)) => return Ok(false),
+                _ => return Err(format!("can't save a value in the current directory: {error:#}")),
+            },
+        }
+        Ok(true)
+    }
 }

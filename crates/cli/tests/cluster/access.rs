@@ -24,6 +24,7 @@ fn access_keys_limit_what_a_client_may_do() {
         ("POST", "/v1/maintenance"),
         ("POST", "/v1/maintenance/pieces"),
         ("POST", "/v1/maintenance/audit"),
+        ("POST", "/v1/maintenance/stray"),
         ("POST", "/v1/delete-prefix?prefix=ada"),
         ("POST", "/v1/delete-prefix?all=true"),
     ];

@@ -48,6 +48,7 @@ mod routes;
 mod rules;
 mod scans;
 mod standby;
+mod strays;
 mod tar_archives;
 mod transfers;
 mod unreadable;

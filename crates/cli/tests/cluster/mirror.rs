@@ -136,7 +136,7 @@ pub fn fill_several_ranges(source: &Cluster, prefix: &str) {
     source.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(4));
 }
 
-fn maintain(cluster: &Cluster, request: Request) -> crate::http::Answer {
+pub fn maintain(cluster: &Cluster, request: Request) -> crate::http::Answer {
     cluster.node(1).send("POST", "/v1/maintenance", &[], &serde_json::to_vec(&request).unwrap())
 }
 

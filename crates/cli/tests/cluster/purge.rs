@@ -295,3 +295,16 @@ fn a_prefix_goes_in_one_request_and_its_repeat_spares_later_puts() {
     assert_eq!(delete(3, "prefix=a&start=a/&end=a0", "second").json()["deleted"], 1);
     assert_eq!(cluster.run("rm --all").text(), "Deleted 3 keys\n");
 }
+
+/// The target gets the move as two puts.
+#[test]
+fn the_purge_of_a_copy_s_folder_erases_the_pieces_of_a_value_that_was_moved_into_it() {
+    let ([source, target], value) = ([(); 2].map(|()| Cluster::start("--nodes 1")), noise(17 << 20));
+    source.node(1).put("inbox/form", &value);
+    mirror(&source, &target, "--once").text();
+    source.run("mv inbox/form ada/form").text();
+    ["inbox/form", "ada/form"].into_iter().for_each(|key| _ = source.node(1).put(key, "redacted"));
+    mirror(&source, &target, "--once").text();
+    target.run("purge --prefix ada/").text();
+    assert!(!holds(&target.path("data/n1"), &value[100..][..MARK_BYTES]));
+}

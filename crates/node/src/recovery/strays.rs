@@ -11,25 +11,26 @@ use crate::{
     upkeep::retained::{Verdict, head, judge},
     writes::Forwarder,
 };
-use futures_util::future::join_all;
-use oncekv_service::{Response, StrayStep, Strays};
+use futures_util::future::{join_all, try_join_all};
+use oncekv_service::{Request, Response, Stray, StrayStep, Strays};
 use oncekv_storage::{Result, View};
-use oncekv_types::{Change, Condition, EXPIRES, Error, Item, Key, Outcome, PIECES, Span, Value, Write};
-use std::{sync::Arc, time::Duration};
+use oncekv_types::{
+    Change, Condition, Descriptor, EXPIRES, Error, Format, Item, Key, Outcome, PIECES, Span, Stamp, Value, Write, era,
+};
+use oncekv_wire::{Op, Reply};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// They are judged at once, so a page takes no longer than one wait for a range.
 const JUDGED_IN_A_PAGE: usize = 64;
-const PART_BYTES: usize = 128 << 10;
 const MOVES_END_WITHIN: Duration = Duration::from_secs(2);
 
 pub async fn serve(sources: Sources<'_>, forwarder: &Arc<Forwarder>, step: StrayStep) -> Served<Response> {
     let Sources { cx, router, .. } = sources;
     let id = match step {
         StrayStep::List { from, only_large } => return list(cx, router, from, only_large).await.map(Response::Strays),
-        StrayStep::Read(id, offset_bytes) => {
-            let Some((item, value)) = read(&sources, &id).await? else { return Ok(Response::Absent) };
-            let part = value.bytes().iter().skip(offset_bytes as usize).take(PART_BYTES);
-            return Ok(Response::StrayBytes(item.into(), part.copied().collect()));
+        StrayStep::Read(id) => {
+            let found = read(&sources, &id).await?.map(|(item, value)| Response::Found { item, value: Some(value) });
+            return Ok(found.unwrap_or(Response::Absent));
         }
         StrayStep::Give { id, name } => {
             let Some((Item { attributes, fingerprint, .. }, value)) = read(&sources, &id).await? else {
@@ -83,6 +84,38 @@ async fn list(cx: &Cx, router: &Router, from: Key, only_large: bool) -> Served<S
         }
     }
     Ok(strays)
+}
+
+/// Serves [`Request::RuleOutStrays`]. Every survivor hears of a recovered range before that serves. A node that is down counts only
+/// while it is a member of the names' ranges.
+pub async fn rule_out(cx: &Cx, names: &[Key]) -> Served<Response> {
+    let spans = Vec::from_iter(names.iter().map(Span::only).chain(names.is_empty().then(Span::all)));
+    let nodes = cx.env(|env| {
+        let ranges = || spans.iter().flat_map(|span| env.routes.overlapping(span)).map(|route| &route.range);
+        let is_recovered = ranges().any(|range| era(range.generation) > 0)
+            || spans.iter().any(|span| retained::is_recovered_since(env, span, Stamp(0)));
+        let up = env.peers.iter().map(|(node, _)| node).filter(|&node| !env.peers.is_pinged_in_vain(node));
+        let all = ranges().flat_map(Descriptor::nodes).chain(up).chain([env.id]);
+        BTreeSet::from_iter(all.take_while(|_| is_recovered && env.formats.active() >= Format::EIGHTH))
+    });
+    let is_named =
+        |stray: &Stray| names.is_empty() || names.contains(&stray.old_name) || names.contains(&stray.new_name);
+    let ask = |node| async move {
+        let mut next = Some(Key::default());
+        while let Some(from) = next {
+            let list = Request::Strays { node, step: StrayStep::List { from, only_large: true } };
+            next = match survive(cx.ask(node, Op::Client(list)).await)? {
+                Some(Reply::Client(Response::Strays(page)))
+                    if page.undecided == 0 && !page.found.iter().any(is_named) =>
+                {
+                    page.next
+                }
+                _ => return Served::Err(Error::Unavailable.into()),
+            };
+        }
+        Ok(())
+    };
+    try_join_all(Vec::from_iter(nodes.into_iter().map(ask))).await.map(|_| Response::Done)
 }
 
 /// A move from before a recovery may yet take a value from its old name here. Returns how many are still open.

@@ -252,6 +252,7 @@ impl Services {
             Request::Strays { node, step } => {
                 hop.at(Server::Node(*node), recovery::strays::serve(self.sources(), &self.forwarder, step.clone()))
             }
+            Request::RuleOutStrays(names) => recovery::strays::rule_out(cx, names).boxed(),
             Request::ForceRange { node, range, survivors } => {
                 hop.at(Server::Node(*node), self.forcing.force(range.clone(), survivors.clone()))
             }

@@ -44,16 +44,8 @@ fn the_steps_for_strays_keep_their_bytes() {
     golden.variants([
         StrayStep::List { from: key(), only_large: true },
         StrayStep::Give { id: Key::END, name: key() },
-        StrayStep::Read(key(), 1),
+        StrayStep::Read(key()),
         StrayStep::Drop(key()),
     ]);
     insta::assert_snapshot!(golden);
-}
-
-/// `recover` gets its answers as JSON.
-#[test]
-fn the_bytes_of_a_nameless_value_reach_the_command() {
-    let answer = oncekv_service::Response::StrayBytes(crate::requests::item().into(), vec![0, 255]);
-    let received = serde_json::from_str(&serde_json::to_string(&answer).unwrap()).unwrap();
-    assert!(matches!(received, oncekv_service::Response::StrayBytes(_, bytes) if bytes == [0, 255]));
 }
