@@ -8,7 +8,7 @@ It kept the undone writes, and missed all new ones for 100 s.
 **Cause.** The undone stamps lay beyond the skip.
 
 **Fix.** A point names the last end of a skip that it has seen. It is refused if none of its ranges has had that end, or if it has a stamp beyond the start of a later skip.
-A merge drops ends, so a range keeps the latest that it has dropped, and takes any up to that for its own.
+A merge drops ends, so a range keeps the latest that it has dropped.
 
 **Rejected.** To refuse a stamp that is ahead of the cluster's time. A nightly backup comes back when the time has passed it.
 
@@ -19,4 +19,4 @@ A skip now ends when the cluster resumed.
 
 **Cost.** Ten bytes in a point, and in a merged range's record.
 
-**Not covered.** A reader that stays away until the time has passed its point, all nodes have stopped once more, and its ranges have then merged.
+A merge after another stop [revived such points](points-outlive-two-more-rollbacks.md).

@@ -15,5 +15,7 @@
 
 **Cost.** 5 to 13 bytes in a pong. A vouch counts among the four stops that end a point.
 
-**Not covered.** A merge still hides earlier ends if two leaders logged their skips before their nodes had agreed on the number, or if only one of the ranges has the skip.
-A range whose disks all go back with no proof and no vouch, beside a node that runs on, [can't tell that from reboots](../limits.md).
+A merge still hid all earlier ends if two leaders had logged their skips before their nodes agreed on the number, or if only one of the ranges had the skip. A dropped end now stands only for its own stop: `a_skip_that_a_merge_has_dropped_stands_for_no_earlier_one_of_an_undone_run`.
+A range remembers only the last that it has dropped, so two such merges can end a good point. To keep them all would change what a merge applies.
+
+**Not covered.** A range whose disks all go back with no proof and no vouch, beside a node that runs on, [can't tell that from reboots](../limits.md).

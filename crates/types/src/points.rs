@@ -23,7 +23,7 @@ pub struct RangeStamps {
     /// It has had kept versions. Their erasure may leave no row.
     #[n(4)]
     pub has_kept: Option<bool>,
-    /// Any stamp up to this may be the end of a skip that `skips` doesn't show.
+    /// The end of a skip that `skips` doesn't show. If it is beyond `last`, any stamp up to it may be.
     #[cbor(n(5), default, skip_if = "format::is_default")]
     pub hidden_skip_end: Stamp,
     /// With those that its next entry is sure to skip.
@@ -55,9 +55,9 @@ impl RangeStamps {
         self.hidden_skip_end > self.last
     }
 
-    /// Whether a skip in its past may have ended there. One merge may drop an end, and the next the one that stood for it.
+    /// Whether a skip in its past may have ended there. Of the ends that merges have dropped, it knows only the last.
     fn may_have_had(&self, end: Stamp) -> bool {
-        end <= self.hidden_skip_end
+        (self.is_unsettled() && end <= self.hidden_skip_end)
             || self.skip_ends().chain([self.hidden_skip_end]).any(|own| own.ends_same_stop_as(end))
     }
 
@@ -366,6 +366,23 @@ mod tests {
         let then = range(span(0, 2), 9 << 16, 0);
         let point = Point::exact(&[RangeStamps { skips: Skips::between(Stamp(1), second), ..then.clone() }]);
         assert!(point.is_kept_by(&[RangeStamps { hidden_skip_end: first, ..then }]));
+    }
+
+    /// A fast clock has dated the point, and a rollback has undone its run. Then only one of two ranges has skipped a stop, and they merge.
+    #[test]
+    fn a_skip_that_a_merge_has_dropped_stands_for_no_earlier_one_of_an_undone_run() {
+        let at = |seconds: u64| Stamp::at(crate::ClusterTime(1000 * seconds));
+        let stamps = |last, skips| crate::Stamps { last: at(last), skips, ..Default::default() };
+        let of = |stamps: crate::Stamps| RangeStamps {
+            skips: stamps.skips,
+            hidden_skip_end: stamps.dropped_skip_end,
+            ..range(span(0, 2), stamps.last.0, 0)
+        };
+        let undone = Point::exact(&[of(stamps(101, Skips::between(at(1), at(100))))]);
+        let rollback = Skips::between(at(1), at(20));
+        let lower = stamps(300, rollback.and(Skips::between(at(150), at(200))));
+        let (later, merged) = (Point::exact(&[of(lower.clone())]), [of(lower.and(stamps(300, rollback)))]);
+        assert_eq!([undone, later].map(|point| point.is_kept_by(&merged)), [false, true]);
     }
 
     #[test]
