@@ -49,6 +49,7 @@ mod rules;
 mod scans;
 mod standby;
 mod strays;
+mod tags;
 mod tar_archives;
 mod transfers;
 mod unreadable;
