@@ -6,7 +6,7 @@ mod guided;
 mod releases;
 mod steps;
 
-use std::{env, path::Path, process::ExitCode};
+use std::{env, fs, os::unix::fs::MetadataExt, path::Path, process::ExitCode};
 use steps::{Outcome, cargo, side_by_side};
 
 const USAGE: &str = "usage: cargo xtask TASK
@@ -31,7 +31,7 @@ const LINTS: [&str; 3] = [
 const TEST_PROGRAMS: [&str; 2] =
     ["test --quiet --workspace --locked --no-run", "test --quiet --workspace --locked --doc"];
 
-/// A plain `cargo test` ignores the tests that need the last release.
+/// A plain `cargo test` ignores the tests that need the last release, or root.
 const ALL_TESTS: &str = "nextest run --workspace --locked --run-ignored all";
 
 /// Each crate's own tests, the pinned bytes, and some twenty seeds.
@@ -44,7 +44,7 @@ fn main() -> ExitCode {
     let arguments = Vec::from_iter(env::args().skip(1));
     env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).expect("the workspace is there");
     let outcome = match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
-        ["check", ref more @ ..] => build().and_then(|()| cargo(ALL_TESTS.split(' ').chain(more.iter().copied()))),
+        ["check", ref more @ ..] => build().and_then(|()| test_all(more)),
         ["quick"] => in_turn(&LINTS).and_then(|()| in_turn(&QUICK_TESTS)),
         ["build"] => build(),
         ["release", name] => releases::install(name),
@@ -65,6 +65,12 @@ fn main() -> ExitCode {
 
 fn build() -> Outcome {
     side_by_side(&[&|| in_turn(&LINTS), &|| in_turn(&TEST_PROGRAMS), &|| releases::install(releases::LAST)])
+}
+
+fn test_all(more: &[&str]) -> Outcome {
+    let is_root = fs::metadata("/proc/self").is_ok_and(|it| it.uid() == 0);
+    let left_out = ["--filterset", "not test(as_root_)"].into_iter().filter(|_| !is_root);
+    cargo(ALL_TESTS.split(' ').chain(left_out).chain(more.iter().copied()))
 }
 
 fn in_turn(lines: &[&str]) -> Outcome {

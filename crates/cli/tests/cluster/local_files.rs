@@ -56,10 +56,8 @@ fn as_any_user(cluster: &Cluster, url: &str, line: &str) -> String {
 }
 
 #[test]
-fn a_download_refills_a_file_that_no_rename_can_replace() {
-    if !getuid().is_root() {
-        return eprintln!("skipped: only root can make another user's file");
-    }
+#[ignore = "needs root"]
+fn as_root_a_download_refills_a_file_that_no_rename_can_replace() {
     let cluster = Cluster::start("--nodes 1");
     cluster.node(1).put("k", "new");
     let url = format!("http://127.0.0.1:{}", cluster.port);
@@ -86,10 +84,8 @@ fn a_download_refills_a_file_that_no_rename_can_replace() {
 }
 
 #[test]
-fn a_download_refills_the_file_that_has_the_name_at_its_end_unless_that_has_other_rights() {
-    if !getuid().is_root() {
-        return eprintln!("skipped: only root can make another user's file");
-    }
+#[ignore = "needs root"]
+fn as_root_a_download_refills_the_file_that_has_the_name_at_its_end_unless_that_has_other_rights() {
     let ((relay, cluster), value) = (Relay::with_cluster(), "new".repeat(MAX_VALUE_BYTES / 2));
     cluster.node(1).put("k", value.as_str());
     for group in [2000, 2001] {

@@ -150,10 +150,8 @@ impl Drop for SmallFileSystem {
 }
 
 #[test]
-fn the_jobs_of_a_purge_need_no_free_space() {
-    if !rustix::process::getuid().is_root() {
-        return;
-    }
+#[ignore = "needs root"]
+fn as_root_the_jobs_of_a_purge_need_no_free_space() {
     let rig = Rig::new();
     let _mounted = SmallFileSystem::mount_at(&rig.config.drives[2]);
     init_drive(&rig.config, &rig.config.drives[2], false).unwrap();
