@@ -42,6 +42,7 @@ macro_rules! scenarios_for_both {
             disks_that_were_given_up_serve_nothing_stale: GivenUp,
             a_dead_node_is_replaced_and_returns_harmless: LostNode,
             a_rolling_restart_fails_no_request: RollingRestart,
+            an_operator_who_believes_the_tools_loses_and_stops_nothing: Operator,
             backups_under_faults_hold_what_the_store_held: BackupsBriefly,
             faults_with_tls_and_credentials_keep_the_record_right: Secure,
             large_values_stay_whole_and_their_unused_pieces_go: LargeValuesBriefly,

@@ -88,13 +88,16 @@ impl Crowd {
             }
             let s3 = role == 2 && client.endpoint().s3.is_some();
             let has_tokens = is_seventh && client.access.token.is_some();
-            let mut other = has_tokens.then(|| client.with_token(prefix).ok()).flatten();
+            let (granted, mut other) = (prefix.to_owned(), None);
             let both = format!("{prefix}{BOTH}/");
             let prefix = format!("{prefix}{}/", if s3 { "s3" } else { "http" });
             let rng = SmallRng::seed_from_u64(seed.wrapping_add(id as u64));
             let (versions, sent, abandoned, tagged) = Default::default();
             let mut user = User { client, prefix, both, s3, oldest, rng, versions, sent, abandoned, tagged };
             crowd.add(move || {
+                if has_tokens && other.is_none() {
+                    other = user.client.with_token(&granted);
+                }
                 // It goes back and forth between its access key and its token.
                 other.iter_mut().for_each(|other| std::mem::swap(other, &mut user.client));
                 let answered = if is_browser { user.post_or_tag() } else { user.step() };

@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
     process::Command,
     sync::Arc,
+    time::SystemTime,
 };
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
@@ -16,6 +17,8 @@ pub struct Access {
     pub(crate) token: Option<String>,
     /// For S3, if that is a short-lived token.
     pub(super) session: Option<Credentials>,
+    /// The end of a token that was made while some clock was wrong.
+    pub(super) expires: Option<SystemTime>,
     authority: Option<(PathBuf, TlsConfig)>,
 }
 
@@ -30,7 +33,7 @@ impl Access {
             Ok((path.into(), config.build()))
         };
         let token = token_file.map(read).transpose()?.map(|token| token.trim().into());
-        Ok(Self { token, session: None, authority: ca_file.map(trust).transpose()? })
+        Ok(Self { token, session: None, expires: None, authority: ca_file.map(trust).transpose()? })
     }
 
     pub(crate) fn tls(&self) -> TlsConfig {
@@ -50,6 +53,10 @@ impl Access {
 
     pub(crate) fn is_token(&self) -> bool {
         self.session.is_some()
+    }
+
+    pub(crate) fn has_expired(&self) -> bool {
+        self.expires.is_some_and(|end| end <= SystemTime::now())
     }
 
     pub(crate) fn credentials(&self) -> Credentials {

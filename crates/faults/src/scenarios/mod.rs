@@ -5,6 +5,7 @@ mod capacity;
 mod large;
 mod lasting;
 mod mirror;
+mod operator;
 mod placement;
 mod quorum;
 mod repair;
@@ -61,6 +62,8 @@ pub enum Scenario {
     FullDisk,
     /// Restarting each node in turn under load fails no request
     RollingRestart,
+    /// An operator drains, restarts and replaces disks and drives as fast as the tools allow. Nothing is lost or stopped
+    Operator,
     /// Slow and greedy clients are refused or held back, within a node's memory
     Overload,
     /// Crashes, partitions and an emptied disk under load, with TLS and credentials on
@@ -130,6 +133,7 @@ impl Scenario {
             Self::Damage => repair::damage(bench),
             Self::FullDisk => capacity::full_disk(bench),
             Self::RollingRestart => capacity::rolling_restart(bench),
+            Self::Operator => operator::hasty_operator(bench),
             Self::Overload => capacity::overload(bench),
             Self::Secure => soak(&secure, 4, 0, &[Fault::KillAll, Fault::Partition, Fault::EmptyDisk]),
             Self::NoPlacement => placement::no_majority(&secure),
