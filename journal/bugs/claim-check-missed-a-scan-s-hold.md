@@ -14,3 +14,10 @@
 The end of a hold releases old replies too.
 
 **Could it lose data?** No more than a slow link, which also delivers a true `Sound` late. And a former member erases its values only after `ConfirmValues`, which reads the store as it is then.
+
+**It came back** in seeds 9501436 and 9504409 of 0.7.0, with no scan. A drive came and went while replies waited for a sync, and the check spent its allowance on the `Repairing` replies ahead of the true `Sound` ones.
+
+**Fix.** A replica counts the `Sound` replies that it makes, and the check judges each in the turn that makes it. That needs no allowance. A first try judged the replica's state when the node was given the heartbeat,
+and failed one seed in ten: a heartbeat waits in the inbox behind entries, and the state is worked out only when its turn comes.
+
+**Test.** With this check, both seeds pass on the code of 0.7.0. The planted `away-drive-counts-as-whole` shows that it can fail.

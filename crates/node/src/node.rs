@@ -205,6 +205,13 @@ impl Node {
         })
     }
 
+    /// How often each replica has told a leader that it lacks nothing. A reply counts when it is made, and may leave later.
+    pub fn sound_replies(&self) -> std::collections::BTreeMap<oncekv_types::RangeId, u64> {
+        self.core
+            .cx()
+            .with(|replicas, _| replicas.iter().map(|own| (own.range().id, own.group().sound_replies())).collect())
+    }
+
     /// Whether a range that it leads has an intent or a decision.
     pub fn has_open_batch(&self) -> bool {
         self.core

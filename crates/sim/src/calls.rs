@@ -51,6 +51,8 @@ impl Cluster {
         urgency: Urgency,
     ) -> RequestId {
         self.record.sightings.note_request(&request);
+        self.record.destructions.note_request(&request);
+        self.point_risks.note_request(&request, self.now);
         self.note_dismissals(&request);
         self.calls.made += 1;
         let id = self.calls.made;

@@ -31,6 +31,7 @@ impl Causes {
             }
             (_, Err(Error::TooManyVersions)) => keys.iter().any(|key| self.may_be_full(key)),
             (Request::Batch(batch), Ok(Response::Batched(BatchOutcome::IdempotencyMismatch))) => self.is_reused(batch),
+            (Request::AwaitChange { .. }, answer) => matches!(answer, Ok(Response::Changed | Response::Done)),
             (Request::NextPage { .. }, Err(error)) => *error == Error::ScanGone,
             (Request::ScanChanges { since, .. }, Err(error)) => *error == Error::PointGone && since.is_some(),
             (Request::Get { .. } | Request::Scan { .. } | Request::List { .. }, Err(_)) => false,

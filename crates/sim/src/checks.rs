@@ -3,11 +3,12 @@
 use crate::{Cluster, Machine, ms, secs};
 use oncekv_history::Action;
 use oncekv_service::{CheckProgress, ClusterStatus, Health, Request, Response};
-use oncekv_types::{Descriptor, Key, NodeId, PageSize, Scan, ScanEntry, Space, Span, Tally, Unique};
+use oncekv_types::{Descriptor, DiskMetrics, Key, NodeId, PageSize, Scan, ScanEntry, Space, Span, Tally, Unique};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How long a cluster may take to get over anything.
 pub(crate) const RECOVERY: Duration = secs(90);
+const LITTLE_ROOM_BYTES: u64 = 64 << 10;
 
 fn user_keys() -> Span {
     Span::prefix(Key::new(Space::User, ""))
@@ -251,7 +252,8 @@ impl Cluster {
     }
 
     pub(crate) fn is_short_of_space(&self) -> bool {
-        self.nodes().any(|node| self.machines[node].is_up() && self.metrics(node).disk.available_bytes < 64 << 10)
+        self.nodes()
+            .any(|node| self.machines[node].is_up() && self.metrics(node).disk.available_bytes < LITTLE_ROOM_BYTES)
     }
 
     /// A cluster that is full can't make new copies. Its user reads everything once more, and then deletes it.
@@ -263,6 +265,7 @@ impl Cluster {
         let is_full =
             |it: &Self| it.nodes().any(|node| it.machines[node].is_up() && it.metrics(node).disk.refuses_puts());
         if self.now >= deadline && is_full(self) {
+            self.eventually("not healthy", Self::lacks_only_room);
             self.destroy_past_versions();
         }
         if self.now >= deadline && (is_full(self) || self.is_short_of_space()) {
@@ -272,6 +275,18 @@ impl Cluster {
                 cluster.scan_all(node)
             });
             self.write_each(&self.written_keys(), None);
+        }
+    }
+
+    /// A full node explains only what it lacks itself, and replicas that have yet to find a place.
+    fn lacks_only_room(&mut self) -> Result<(), String> {
+        let node = self.any_node();
+        let status = self.status(node).ok_or("placement can't be reached")?;
+        let has_room = |disk: &DiskMetrics| !disk.refuses_puts() && disk.available_bytes >= LITTLE_ROOM_BYTES;
+        let mut with_room = status.nodes.iter().filter(|it| it.up && has_room(&it.metrics.disk));
+        match with_room.find(|it| it.metrics.replicas_recovering > 0 || it.metrics.disk.missing_values > 0) {
+            Some(node) => Err(format!("{} has room, and yet {:?}", node.name, node.metrics)),
+            None => Ok(()),
         }
     }
 

@@ -266,6 +266,7 @@ impl Cluster {
             self.swap_disk(node, Some(image));
         }
         self.record.sightings.note_rollback();
+        self.point_risks.begin_recovery();
         self.sleep(secs(1));
         self.nodes().for_each(|node| self.start(node));
         self.accept(&[Loss { span: Span::all(), back_to: Some(Duration::ZERO) }], &[]);
@@ -361,9 +362,12 @@ impl Cluster {
         }
         // A range whose rules were undone takes no put.
         let settled = self.settle_strays(via, &with_strays).inspect_err(|_| self.confirm_lasting_rules());
-        for (stray, _) in settled? {
-            let loss = |name| Loss { span: Span::only(name), back_to: None };
-            recovery.losses.extend([&stray.old_name, &stray.new_name].map(loss));
+        for (stray, fate) in settled? {
+            let Fate::Named(name) = fate else { continue };
+            let is_free = recovery.losses.iter().any(|loss| loss.span.contains(&name))
+                || self.record.may_be_absent(&name, self.now);
+            assert!(is_free, "unannounced loss: {stray:?} was put over the value of {name:?}");
+            recovery.losses.push(Loss { span: Span::only(&name), back_to: None });
         }
         Ok(())
     }
@@ -422,6 +426,7 @@ impl Cluster {
             });
         }
         self.versions.on_recovered(self.now);
+        self.point_risks.end_recovery(self.now);
         let changed = self.record.accept(before, losses, named);
         self.coverage.add("operator: a key lost its last write", changed);
     }

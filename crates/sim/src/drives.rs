@@ -6,11 +6,10 @@ use crate::{
     disk::path_of,
     ms, secs,
 };
-use oncekv_node::{Effect, Event};
+use oncekv_node::Event;
 use oncekv_storage::disk::{Absence, DiskError, Done, DriveJob, DriveNumber, JobId, MountId, Purpose};
 use oncekv_types::{DriveMetrics, DriveProblem, DriveState, RangeId};
-use oncekv_wire::{Body, FollowerState, GroupMessage, Message};
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 const KIB: u64 = 1 << 10;
 /// By then the node has had a tick since its drive went away.
@@ -371,26 +370,19 @@ impl Cluster {
         awaited.or_else(|| absent.first().filter(|_| needs_another())).copied()
     }
 
-    /// Call it as the node is given a message. The reply to a heartbeat is made then, though it may wait for a sync.
-    pub(crate) fn note_heartbeat(&mut self, life: Life, message: &Message) {
-        if let Message::Group(GroupMessage { range, body: Body::Heartbeat { .. }, .. }) = message
-            && !self.bays().is_empty()
-            && self.missed_drive(life.node, *range).is_none()
-        {
-            *self.process(life).expect("it is given one").sound_replies.entry(*range).or_default() += 1;
-        }
+    /// `None` unless a drive is away.
+    pub(crate) fn claims(&self, node: usize) -> Option<BTreeMap<RangeId, u64>> {
+        let machine = &self.machines[node];
+        let is_away = machine.bays().iter().any(|bay| bay.absent_ticks >= TICKS_TO_NOTICE);
+        machine.process.as_ref().filter(|_| is_away).map(|it| it.node.sound_replies())
     }
 
-    /// A replica must not say that it lacks nothing, while a drive with values is away. With `is_fresh`, no sync has released it.
-    pub(crate) fn check_claim(&mut self, life: Life, effect: &Effect, is_fresh: bool) {
-        let Effect::Send { message: Message::Group(message), .. } = effect else { return };
-        let (Body::HeartbeatReply { state, .. }, Some(process)) = (&message.body, self.process(life)) else { return };
-        let earlier = process.sound_replies.remove(&message.range).filter(|_| !is_fresh).unwrap_or(0);
-        process.sound_replies.extend((earlier > 1).then(|| (message.range, earlier - 1)));
-        if let Some(bay) =
-            self.missed_drive(life.node, message.range).filter(|_| *state == FollowerState::Sound && earlier == 0)
-        {
-            panic!("false claim: n{} says that it is whole, while its drive {bay} is away with values", life.node);
+    /// Since the `earlier` claims, no replica may have said that it lacks nothing, while a drive with values is away.
+    pub(crate) fn check_claims(&self, node: usize, earlier: &BTreeMap<RangeId, u64>) {
+        let is_new = |(range, count): &(RangeId, u64)| count > earlier.get(range).unwrap_or(&0);
+        let mut new = self.claims(node).into_iter().flatten().filter(is_new);
+        if let Some(bay) = new.find_map(|(range, _)| self.missed_drive(node, range)) {
+            panic!("false claim: n{node} says that it is whole, while its drive {bay} is away with values");
         }
     }
 

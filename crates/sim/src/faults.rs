@@ -143,7 +143,7 @@ pub fn fill(cluster: &mut Cluster, node: usize) {
     machine.media().room_bytes = used_bytes + left_bytes;
     machine.may_fail = true;
     // As a leader it may act on that before any pong has said so.
-    cluster.readers.note_short_index(cluster.now + secs(8));
+    cluster.point_risks.note_short_index(cluster.now + secs(8));
     later(cluster, move |cluster| cluster.machines[node].restore_room());
 }
 

@@ -34,6 +34,7 @@ mod nemesis;
 mod network;
 mod outage;
 mod patched_puts;
+mod point_risks;
 mod process;
 mod purges;
 mod readers;

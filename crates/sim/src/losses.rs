@@ -1,14 +1,56 @@
 //! Checks that a forced recovery lost no more than it said it might.
 
-use crate::record::Record;
+use crate::{record::Record, versions::Listed};
 use oncekv_history::{Action, Body, Condition, Operation, Outcome, Seen, Write};
-use oncekv_types::{Key, Space, Span};
-use std::{collections::BTreeMap, time::Duration};
+use oncekv_service::Request;
+use oncekv_types::{Change, Key, Space, Span, VersionId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 pub(crate) struct Loss {
     pub span: Span,
     /// How far its keys may have gone back. `None` if no copy was left.
     pub back_to: Option<Duration>,
+}
+
+/// Clients destroy only past versions. But one of those may be the newest that a survivor has, and the one before then comes back.
+///
+/// A version is named by its key and its id.
+#[derive(Default)]
+pub(crate) struct Destructions {
+    sent: BTreeSet<(String, String)>,
+    /// For each version, those that a listing has shown just above it.
+    above: BTreeMap<(String, String), BTreeSet<String>>,
+}
+
+impl Destructions {
+    pub fn note_request(&mut self, request: &Request) {
+        if let Request::Write(write) = request
+            && let Change::Erase(VersionId::Named(version)) = write.change
+        {
+            self.sent.insert((write.key.name().into(), version.to_string()));
+        }
+    }
+
+    pub fn note_listed(&mut self, listed: &[Listed]) {
+        for ((key, newer, _), (_, older, _)) in listed.iter().zip(listed.iter().skip(1)).filter(|(a, b)| a.0 == b.0) {
+            let name = (key.name().into(), older.first_version().to_string());
+            self.above.entry(name).or_default().insert(newer.first_version().to_string());
+        }
+    }
+
+    /// The later versions whose destruction, with that of all between, would bring this one back.
+    fn hiding(&self, key: &str, version: &str) -> BTreeSet<String> {
+        let (mut found, mut left) = (BTreeSet::new(), vec![version.to_owned()]);
+        while let Some(version) = left.pop() {
+            let above = self.above.get(&(key.into(), version)).into_iter().flatten();
+            let destroyed = above.filter(|&later| self.sent.contains(&(key.into(), later.clone())));
+            left.extend(destroyed.filter(|&later| found.insert(later.clone())).cloned());
+        }
+        found
+    }
 }
 
 impl Record {
@@ -62,6 +104,10 @@ impl Record {
         writes.clone().any(|(is_later, it)| is_later && matches!(it.outcome, Outcome::Stored { .. }) && !is_retry(it))
     }
 
+    pub fn may_be_absent(&self, key: &Key, at: Duration) -> bool {
+        self.may_have_held(&key.name(), None, at.as_micros() as u64, self.operations.len(), false)
+    }
+
     /// Whether a write can have left the key so, that no other had certainly replaced by `since_us`.
     fn may_have_held(&self, key: &str, found: Option<&Seen>, since_us: u64, before: usize, is_named: bool) -> bool {
         let writes = self.operations[..before].iter().filter_map(|operation| match &operation.action {
@@ -84,11 +130,21 @@ impl Record {
         // A copy may lack a value because a later write had replaced it. If it lacks that write too, the key goes.
         let rewritten =
             writes.clone().any(|(it, write)| it.answered_us >= since_us && write.outcome != Outcome::Refused);
+        // The record knows no marker's id, nor that of a write in doubt.
+        let was_replaced = |version: &String| {
+            let mut own = writes.clone().filter(|(_, it)| it.outcome == Outcome::Stored { version: version.clone() });
+            own.next_back().is_some_and(|(it, _)| Some(it.answered_us) < replaced_before_us)
+        };
+        let has_come_back = |write: &Write| match &write.outcome {
+            Outcome::Stored { version } if is_named => !self.destructions.hiding(key, version).iter().all(was_replaced),
+            _ => false,
+        };
         (found.is_none() && (replaced_before_us.is_none() || rewritten))
             || writes.clone().filter(|(_, write)| made_it(write)).any(|(operation, write)| {
                 write.outcome == Outcome::Unknown
                     || (is_named && operation.answered_us >= since_us)
                     || (took_effect(write) && Some(operation.answered_us) >= replaced_before_us)
+                    || has_come_back(write)
             })
     }
 }

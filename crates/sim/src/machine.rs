@@ -206,7 +206,7 @@ impl Cluster {
         self.machines[node].held_down = !may_start;
         if may_start && !self.machines[node].is_up() {
             if !self.machines.iter().any(Machine::is_up) {
-                self.readers.full_stops.push(self.now);
+                self.point_risks.full_stops.push(self.now);
             }
             let boot = self.draw_boot();
             self.launch(node, boot);

@@ -186,7 +186,7 @@ impl Cluster {
             self.delicate = (self.now, [from.node, to]);
         }
         if matches!(&message, Message::Pong { vitals, .. } if vitals.short_index.is_some()) {
-            self.readers.note_short_index(self.now);
+            self.point_risks.note_short_index(self.now);
         }
         let censored = self.script.censor.as_mut().is_some_and(|censor| censor(from.node, to, &message));
         let lane = message.lane();

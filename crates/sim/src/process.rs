@@ -44,8 +44,6 @@ pub(crate) struct Process {
     /// Those that the disk has not performed yet.
     pub jobs: BTreeMap<JobId, Job>,
     pub drive_jobs: BTreeMap<JobId, (MountId, DriveJob)>,
-    /// For each range, the heartbeats that came while no drive was missed, and whose replies have yet to leave.
-    pub sound_replies: BTreeMap<oncekv_types::RangeId, u32>,
     /// The machine that it takes each node to be on.
     addresses: BTreeMap<NodeId, usize>,
     /// The processes that it has let in.
@@ -72,7 +70,6 @@ impl Process {
             alarm: Moment::default(),
             jobs: BTreeMap::new(),
             drive_jobs: BTreeMap::new(),
-            sound_replies: BTreeMap::new(),
             addresses: BTreeMap::new(),
             callers: BTreeMap::new(),
         }
@@ -156,15 +153,14 @@ impl Cluster {
         let span = tracing::error_span!("n", node = life.node).entered();
         // Each message may look up a row. A link here can hold ten minutes of them, where a host gives up within seconds.
         let messages = self.process(life).map_or(0, |process| process.unread.len() as u64);
-        // The end of a sync, or a tick, may send replies that were made long before.
-        let are_fresh = self.process(life).is_some_and(|process| process.inbox.is_empty());
+        let claims = self.claims(life.node);
         let (rows_before, effects) = (rows_visited(), self.turn(life));
         // An inquiry about a replica that is gone looks up a second.
         let is_gone =
             |it: &&Effect| matches!(it, Effect::Send { message: Message::Group(it), .. } if it.body == Body::Gone);
         let gone = effects.iter().flatten().filter(is_gone).count() as u64;
         self.check_turn(life.node, (rows_visited() - rows_before).saturating_sub(messages + gone));
-        effects.iter().flatten().for_each(|effect| self.check_claim(life, effect, are_fresh));
+        claims.iter().for_each(|earlier| self.check_claims(life.node, earlier));
         drop(span);
         match effects {
             Ok(effects) => effects.into_iter().for_each(|effect| self.carry_out(life, effect)),
@@ -222,12 +218,16 @@ impl Cluster {
             self.dictate(life.node, &mut message);
             self.meddle(life.node, &mut message);
             tracing::trace!("from n{sender}: {message:?}");
-            self.note_heartbeat(life, &message);
-            items += match &message {
-                Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) => entries.len(),
-                Message::Call { .. } => 1,
-                _ => 0,
-            };
+            match &message {
+                Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) => items += entries.len(),
+                Message::Call { op, .. } => {
+                    items += 1;
+                    if let oncekv_wire::Op::Client(request) = op {
+                        self.point_risks.note_request(request, self.now);
+                    }
+                }
+                _ => {}
+            }
             let node = &mut self.process(life).expect("it was just woken").node;
             node.handle(now, Event::Message { from, message })?;
         }
@@ -242,7 +242,7 @@ impl Cluster {
         }
         // A leader acts on its own shortage, which may end before any pong tells of it.
         if self.process(life).is_some_and(|process| process.node.index_is_short()) {
-            self.readers.note_short_index(self.now);
+            self.point_risks.note_short_index(self.now);
         }
         if let Some(at) = alarm {
             // A little late, as its clock may be slow.

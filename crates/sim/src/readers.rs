@@ -2,7 +2,7 @@
 //!
 //! After each pass its whole copy goes into the history as a scan, and so must be the store's state at one instant.
 
-use crate::{Cluster, calls::Call, ms, secs};
+use crate::{Cluster, calls::Call, ms, point_risks::Origin, secs};
 use oncekv_node::RequestId;
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{Cursor, Error, Key, PageSize, Point, Scan, ScanEntry, Span};
@@ -11,8 +11,9 @@ use std::{collections::BTreeMap, time::Duration};
 pub struct Reader {
     pub span: Span,
     pub point: Option<Point>,
-    /// When the scan that gave it was sent.
-    point_asked_at: Duration,
+    /// Of the scan that gave it, and of the last one that was sent.
+    origin: Origin,
+    next_origin: Origin,
     copy: BTreeMap<Key, ScanEntry>,
     pass: Option<Pass>,
 }
@@ -30,22 +31,18 @@ struct Pass {
 pub(crate) struct Readers {
     all: Vec<Reader>,
     by_request: BTreeMap<u64, usize>,
-    /// Until then a leader may have taken some index to be short of room.
-    index_short_until: Duration,
-    /// When each ended.
-    pub full_stops: Vec<Duration>,
-}
-
-impl Readers {
-    /// Its peers believe that until they count its node as down.
-    pub fn note_short_index(&mut self, until: Duration) {
-        self.index_short_until = self.index_short_until.max(until + secs(2));
-    }
 }
 
 impl Reader {
     pub fn new(span: Span) -> Self {
-        Self { span, point: None, point_asked_at: Duration::ZERO, copy: BTreeMap::new(), pass: None }
+        Self {
+            span,
+            point: None,
+            origin: Origin::default(),
+            next_origin: Origin::default(),
+            copy: BTreeMap::new(),
+            pass: None,
+        }
     }
 
     /// It must have made a pass.
@@ -74,7 +71,7 @@ impl Reader {
         }
         let is_sorted = pass.entries.is_sorted_by(|one, next| one.key() < next.key());
         assert!(is_sorted, "wrong answer: changes came out of order: {:?}", pass.entries);
-        self.point_asked_at = pass.sent;
+        self.origin = self.next_origin.clone();
         if std::mem::replace(&mut self.point, page.point).is_none() {
             self.copy.clear();
         }
@@ -124,24 +121,20 @@ impl Cluster {
             return self.after(ms(500), move |cluster| cluster.read_on(at, false));
         }
         let request = if may_wait && self.dice.chance(40) { reader.wait() } else { reader.next_page(page) };
+        if let Request::ScanChanges { scan, .. } = &request {
+            self.readers.all[at].next_origin = self.origin(node, &scan.span);
+        }
         let RequestId(id) = self.submit(node, request);
         self.readers.by_request.insert(id, at);
     }
 
-    /// Whether any cause that the manual lists has come about, for its point. A recovered range may merge with any other.
-    fn may_have_ended_point(&self, Reader { point_asked_at, .. }: &Reader) -> bool {
-        self.now - *point_asked_at >= self.shape.settings.keep_changes
-            || self.readers.index_short_until > *point_asked_at
-            || self.record.sightings.has_forced_or_purged()
-            || self.readers.full_stops.iter().filter(|end| *end > point_asked_at).count() >= 4
-    }
-
     /// Gives the answer back unless it is a reader's.
     pub(crate) fn answer_reader(&mut self, RequestId(id): RequestId, call: &Call, answer: Answer) -> Option<Answer> {
+        self.point_risks.note_request(&call.request, self.now);
         let Some(at) = self.readers.by_request.remove(&id) else { return Some(answer) };
         let reader = self.readers.all.get(at)?;
-        let asked_at = reader.point_asked_at;
-        let is_right = answer != Err(Error::PointGone) || self.may_have_ended_point(reader);
+        let asked_at = reader.origin.sent;
+        let is_right = answer != Err(Error::PointGone) || self.may_have_ended_point(&reader.span, &reader.origin);
         assert!(is_right, "point gone: one from {asked_at:?} got 410 with no cause, in {:?}", call.request);
         let reader = &mut self.readers.all[at];
         let passed = match (&call.request, &answer) {
@@ -172,10 +165,26 @@ impl Cluster {
         }
     }
 
+    /// For one whose point is from before a change. It may end early, but not each time.
+    fn check_wait(&mut self, wait: Request) {
+        self.coverage.hit("reader: a wait finds an earlier change");
+        self.eventually("missed change", |cluster| {
+            let node = cluster.any_node();
+            match cluster.call(node, wait.clone()) {
+                Ok(Response::Changed) => Ok(()),
+                answer => Err(format!("{wait:?} got {answer:?}")),
+            }
+        });
+    }
+
     pub(crate) fn check_reader(&mut self, mut reader: Reader) {
         self.eventually("reader differs", |cluster| {
             let node = cluster.any_node();
+            let (wait, before) = (reader.point.is_some().then(|| reader.wait()), reader.copy.clone());
             cluster.pass(node, &mut reader).map_err(|error| format!("a pass got {error:?}"))?;
+            if let Some(wait) = wait.filter(|_| versions(before.values()) != versions(reader.copy.values())) {
+                cluster.check_wait(wait);
+            }
             let scanned = cluster.scan_all(node)?;
             let scanned = versions(scanned.iter().filter(|entry| reader.span.contains(entry.key())));
             let copied = versions(reader.copy.values());

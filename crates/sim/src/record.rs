@@ -27,6 +27,7 @@ pub(crate) struct Record {
     sums: Sums,
     pub sightings: Sightings,
     pub causes: Causes,
+    pub destructions: crate::losses::Destructions,
     /// Each step of deleting a span is recorded as a delete of every key in it that is ever written.
     span_deletions: Vec<(Span, Operation)>,
 }

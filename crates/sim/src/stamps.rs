@@ -27,7 +27,6 @@ pub(crate) struct Sightings {
     batched: std::collections::BTreeSet<Key>,
     /// The spans that a forced recovery has been asked for. Their keys may have gone back to earlier values.
     forced: Vec<Span>,
-    has_purged: bool,
 }
 
 impl Sightings {
@@ -36,9 +35,6 @@ impl Sightings {
         match request {
             Request::Batch(batch) => self.batched.extend(batch.operations.iter().map(|it| it.key.clone())),
             Request::ForceRange { range, .. } => self.forced.push(range.span.clone()),
-            Request::DropBases(_) | Request::EraseMoves(_) | Request::PurgeStep { .. } | Request::Purge { .. } => {
-                self.has_purged = true
-            }
             _ => {}
         }
     }
@@ -62,10 +58,6 @@ impl Sightings {
     /// To its keys, a rollback of all disks is the same as a recovery.
     pub fn note_rollback(&mut self) {
         self.forced.push(Span::all());
-    }
-
-    pub fn has_forced_or_purged(&self) -> bool {
-        !self.forced.is_empty() || self.has_purged
     }
 
     fn was_forced(&self, key: &Key) -> bool {

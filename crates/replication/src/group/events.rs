@@ -369,6 +369,7 @@ impl Group {
         let state = if can_follow { self.own_state() } else { FollowerState::CatchingUp };
         let applied = if can_follow { self.raft.synced_commit() } else { LogIndex(0) };
         let commit = self.known_commit().max(self.snapshot);
+        self.sound_replies += u64::from(state == FollowerState::Sound);
         self.raft.say(leader, Body::HeartbeatReply { state, applied, lacks, commit });
         if can_follow { Received::Done } else { Received::MustCopy }
     }

@@ -25,6 +25,7 @@ pub struct Group {
     whole: bool,
     /// As the node last said: whether some of the range's values wait for repair.
     repairing: bool,
+    sound_replies: u64,
     /// For a stand-in: whether it has made the older values durable, since it last copied the keys.
     has_fetched: bool,
     /// The last applied entry of the latest snapshot that it has begun to copy.
@@ -91,6 +92,7 @@ impl Group {
             unreadable: Unreadable::default(),
             whole: false,
             repairing: true,
+            sound_replies: 0,
             has_fetched: false,
             snapshot: Position::default(),
             unsynced_commit: Position::default(),
@@ -246,6 +248,11 @@ impl Group {
     pub fn note_fetched(&mut self) {
         assert!(self.whole, "it has fetched the values of keys that it lacks: {self:?}");
         self.has_fetched = true;
+    }
+
+    /// How many of its replies to heartbeats have said that it lacks nothing.
+    pub fn sound_replies(&self) -> u64 {
+        self.sound_replies
     }
 
     /// For a replica that takes entries.

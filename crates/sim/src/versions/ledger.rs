@@ -159,6 +159,7 @@ impl Cluster {
     pub(crate) fn check_listed(&mut self, span: &Span, listed: &[Listed], sent: Duration) {
         self.coverage
             .add("versions: listed", listed.iter().filter(|it| it.1.replaced_unix_ms().is_some()).count() as u64);
+        self.record.destructions.note_listed(listed);
         self.versions.ledger.check(span, listed, sent, &self.versions.undone);
     }
 }

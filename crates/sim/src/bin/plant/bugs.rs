@@ -93,7 +93,7 @@ pub const BUGS: [Bug; 92] = [
     },
     Bug {
         name: "purge-follows-only-the-last-move",
-        edit: ("crates/placement/src/purge.rs", "while !wanted.is_empty() {", "while rounds.is_empty() {"),
+        edit: ("crates/placement/src/purge.rs", "while !wanted.is_empty() {", "while moves.rounds.is_empty() {"),
     },
     Bug {
         name: "excused-voter-confirms-an-old-witness",
