@@ -360,7 +360,7 @@ impl Cluster {
         // A range whose rules were undone takes no put.
         let settled = self.settle_strays(via, &with_strays).inspect_err(|_| self.confirm_lasting_rules());
         for (stray, fate) in settled? {
-            let Fate::Named(name) = fate else { continue };
+            let crate::strays::Fate::Named(name) = fate else { continue };
             let is_free = recovery.losses.iter().any(|loss| loss.span.contains(&name))
                 || self.record.may_be_absent(&name, self.now);
             assert!(is_free, "unannounced loss: {stray:?} was put over the value of {name:?}");
