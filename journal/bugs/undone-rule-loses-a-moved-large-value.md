@@ -1,0 +1,11 @@
+# `recover` loses a moved large value if it has undone a rule
+
+**Found by** the round's last check of the operator's tools.
+
+**How it showed.** While one of four nodes was stopped, a rule of expiry was set, and a value of 17 MiB was moved to another range. Two disks were lost, and the node returned. `recover` exited with 1, and said that the nodes keep the moved values. After the manual's steps 4 and 5, a second `recover` gave the value its new name, and then said that it had lost pieces. Both names had been free, and every piece had survived the loss. A value of 0.5 MiB came back whole.
+
+**Cause.** A range that knows of an undone rule takes no put until `rule confirm`, and so refuses the one that names the value. The survivor retains only the manifest (`node/src/replicas/retained.rs`). The collector (`large/src/collect.rs`) asks just the record's holders, and deletes the pieces about 10 s after it finds that none has the manifest. `name_large` (`placement/src/strays.rs`) only races it.
+
+That refused put is also tried for 10 s after each range. So a recovery of 16 ranges took minutes longer, and the ranges that came late stayed unavailable meanwhile.
+
+**Open.** `cases/undone-rule-loses-a-moved-large-value.py` shows it. A retained manifest has to count as a holder. [An interruption](interrupted-recover-loses-a-moved-large-value.md) has the same effect.
