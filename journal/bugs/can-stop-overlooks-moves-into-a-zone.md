@@ -6,4 +6,6 @@
 
 **Cause.** `Census::count` (`placement/src/status.rs`) judges each range by its present voters. It ignores the learner that is about to get a vote, and the moves that a drain has yet to begin. Those moves also go on while the nodes stop, for up to 6.5 s behind a balancer.
 
-**Open.** `cases/can-stop-overlooks-moves-into-a-zone.py` shows it. The answer has to hold for the members that each range is moving to, and no move may give a vote to a node that is stopping.
+**Fix.** A zone's verdict counts a voter as gone with it if a learner there is to replace that, or if that is being drained and too few zones are left.
+
+**Tests.** `no_zone_may_stop_while_a_drain_may_give_it_a_second_replica`.

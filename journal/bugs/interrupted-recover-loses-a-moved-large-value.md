@@ -6,4 +6,6 @@
 
 **Cause.** The node finishes forcing the range, so both names are found to lack the manifest, and the collector deletes the pieces about 10 s later. Only the command names the retained manifest, and a second run first waits 65 s. [An undone rule](undone-rule-loses-a-moved-large-value.md) has the same effect.
 
-**Open.** `cases/interrupted-recover-loses-a-moved-large-value.py` shows it.
+**Fix.** [No collector takes the pieces of a value that `recover` may yet name](recover-loses-a-moved-large-value.md).
+
+**Tests.** `recover_saves_moved_values_whose_names_are_taken_and_no_purge_takes_their_pieces_first`.

@@ -8,4 +8,6 @@
 
 That refused put is also tried for 10 s after each range. So a recovery of 16 ranges took minutes longer, and the ranges that came late stayed unavailable meanwhile.
 
-**Open.** `cases/undone-rule-loses-a-moved-large-value.py` shows it. A retained manifest has to count as a holder. [An interruption](interrupted-recover-loses-a-moved-large-value.md) has the same effect.
+**Fix.** [No collector takes the pieces of a value that `recover` may yet name](recover-loses-a-moved-large-value.md).
+
+**Tests.** `recover_saves_moved_values_whose_names_are_taken_and_no_purge_takes_their_pieces_first`.

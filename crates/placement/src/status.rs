@@ -10,7 +10,7 @@ use crate::{
     range::{Range, SETTLING_TIME},
 };
 use oncekv_service::{ClusterStatus, NodeStatus, Outage};
-use oncekv_types::{Descriptor, Key, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Role, Span, Tally};
+use oncekv_types::{Descriptor, Key, Member, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Role, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How long a range may be between two leaders' reports, with its majority up, before it counts as unavailable.
@@ -205,10 +205,16 @@ impl<'a> Census<'a> {
         let spare = Vec::from_iter(replicas.iter().map(|replica| {
             let own = &self.rows[replica.row].status;
             let alone = serves && (led || !replica.confirmed) && does_without(&|node| node == replica.node);
-            let with = |is_alike: &dyn Fn(&NodeStatus) -> bool| {
-                alone && does_without(&|node| row(node).is_some_and(|other| is_alike(&other.status)))
+            let is_on_host = |node| row(node).is_some_and(|it| it.status.host == own.host);
+            let is_in_zone = |node| row(node).is_some_and(|it| it.status.zone == own.zone);
+            // Moves go on while the zone stops. With too few zones left, a drain may take a replica to any.
+            let may_move_in = |node| {
+                let replaces = |it: &Member| is_in_zone(it.node) && it.role == Role::Learner { replaces: Some(node) };
+                descriptor.members.iter().any(replaces)
+                    || (!self.has_zones && row(node).is_some_and(|it| it.status.draining))
             };
-            [alone, with(&|other| other.host == own.host), with(&|other| other.zone == own.zone)]
+            let with_zone = || does_without(&|node| is_in_zone(node) || may_move_in(node));
+            [alone, alone && does_without(&is_on_host), alone && with_zone()]
         }));
         for (replica, [alone, with_host, with_zone]) in replicas.iter().zip(spare) {
             let Row { status, in_flux: node_in_flux, .. } = &mut self.rows[replica.row];

@@ -207,10 +207,12 @@ impl Cluster {
             self.sleep(pause);
         }
         self.confirm_lasting_rules();
-        for (stray, value) in self.settle_strays(via, &with_strays).expect("not recovered") {
+        for (stray, fate) in self.settle_strays(via, &with_strays).expect("not recovered") {
             named.extend([stray.old_name.clone(), stray.new_name.clone()]);
             tracing::info!("settled {stray:?}");
-            saved.extend(value.map(|value| (stray, value)));
+            if let crate::strays::Fate::Saved(value) = fate {
+                saved.push((stray, value));
+            }
         }
         self.accept_losses_of(&rescues);
         (named, saved)

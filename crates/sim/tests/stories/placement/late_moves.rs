@@ -65,6 +65,26 @@ fn writes_wait_for_a_learner_that_is_somewhat_slower_than_the_voters() {
 }
 
 #[test]
+fn no_zone_may_stop_while_a_drain_may_give_it_a_second_replica() {
+    tell(Shape { nodes: 6, founders: 6, zones: 3, ..Shape::default() }, |cluster| {
+        cluster.sleep(secs(30));
+        cluster.script.orders = Some(Vec::new());
+        let may_stop = |cluster: &mut Cluster| {
+            let nodes = cluster.status(0).unwrap().nodes;
+            let zone = nodes[0].zone.clone();
+            nodes.iter().filter(|node| node.zone == zone).all(|node| node.zone_safe_to_stop == Some(true))
+        };
+        assert!(may_stop(cluster));
+        let zone_of = |node: usize| cluster.machines[node].settings.info.zone.clone();
+        let drained = Vec::from_iter(cluster.nodes().filter(|&node| zone_of(node) == zone_of(1)));
+        drained.iter().for_each(|&node| cluster.set_draining(node, true));
+        cluster.sleep(secs(2));
+        assert!(!may_stop(cluster));
+        drained.iter().for_each(|&node| cluster.set_draining(node, false));
+    });
+}
+
+#[test]
 fn no_write_waits_for_a_learner_on_a_slow_node() {
     tell(roomy(), |cluster| {
         let [_, leaves, new] = cast(cluster);
