@@ -24,5 +24,5 @@ mod waits;
 pub use claims::led_spans;
 pub use coordinate::{Scans, coordinator};
 pub use parts::{PartRead, Parts};
-pub use points::{point_lag, raise_stamps};
+pub use points::raise_stamps;
 pub use waits::ChangeWaits;
