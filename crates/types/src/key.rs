@@ -54,7 +54,7 @@ impl Key {
         }
     }
 
-    /// Format 7. Where a node keeps a value that has been moved to this version, until it has that. It is in no range.
+    /// Format 7. Where a node keeps a value that has been moved to this version, or an earlier one that has it. It is in no range.
     pub fn retained(version: crate::Version) -> Self {
         Self(ShortBytes::concat(Span::retained().start.raw(), version.to_string().as_bytes()))
     }

@@ -15,7 +15,8 @@ use futures_util::future::{join_all, try_join_all};
 use oncekv_service::{Request, Response, Stray, StrayStep, Strays};
 use oncekv_storage::{Result, View};
 use oncekv_types::{
-    Change, Condition, Descriptor, EXPIRES, Error, Format, Item, Key, Outcome, PIECES, Span, Stamp, Value, Write, era,
+    Change, Condition, Descriptor, EXPIRES, Error, Format, Item, Key, Move, Outcome, PIECES, Span, Stamp, Value, Write,
+    era,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -69,16 +70,20 @@ async fn list(cx: &Cx, router: &Router, from: Key, only_large: bool) -> Served<S
             if number >= most_rows || wanted.len() >= JUDGED_IN_A_PAGE {
                 return Ok((wanted, Some(id)));
             }
-            wanted.extend(kept.filter(|(item, _)| !only_large || item.attributes.contains_key(PIECES)));
+            let kept = kept.filter(|(item, _)| !only_large || item.attributes.contains_key(PIECES));
+            wanted.extend(kept.map(|kept| (id, kept)));
         }
         Result::Ok((wanted, None))
     };
     let wanted;
     (wanted, strays.next) = cx.read_index(&view, page).await?;
     drop(view);
-    for verdict in join_all(wanted.into_iter().map(|(item, moved)| judge(cx, router, item, moved))).await {
+    let verdicts = wanted.iter().map(|(_, (item, moved))| judge(cx, router, item.clone(), moved.clone()));
+    for (verdict, (id, (_, first))) in join_all(Vec::from_iter(verdicts)).await.into_iter().zip(wanted) {
         match survive(verdict)? {
-            Some(Verdict::Stray(stray)) => strays.found.push(stray),
+            Some(Verdict::Stray(Move { to, stamp, .. }, is_certain)) => {
+                strays.found.push(Stray { id, old_name: first.from, new_name: to.key, is_certain, stamp })
+            }
             Some(Verdict::Needed | Verdict::Needless) => {}
             None => strays.undecided += 1,
         }

@@ -96,12 +96,18 @@ pub fn is_needed(replicas: &Replicas, env: &Env, item: &Item, moved: &Move) -> R
     is_unreplaced(replicas, env, item, moved, |key| !may_be_lost && !is_member(replicas, env, key))
 }
 
+/// An earlier value of the old name may be kept for the same move, and must leave room for the one that is moved.
+fn id(item: &Item, moved: &Move) -> Key {
+    Key::retained(if item.version == moved.version { moved.to.version } else { item.version })
+}
+
 /// Keeps the value that the move's old name has from before it, whatever becomes of that key, unless that is not needed. Returns
 /// whether it did.
 pub fn add(replicas: &mut Replicas, env: &mut Env, moved: &Move) -> Result<bool> {
-    let (view, key) = (env.store.view(), Key::retained(moved.to.version));
+    let view = env.store.view();
     if let Some(own) = view.item(&moved.from)?.filter(|own| !own.needs_repair() && own.item.stamp() < moved.stamp)
         && is_needed(replicas, env, &own.item, moved)?
+        && let key = id(&own.item, moved)
         && view.item(&key)?.is_none()
     {
         let mut item = own.item.clone();

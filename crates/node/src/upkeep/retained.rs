@@ -12,7 +12,7 @@ use crate::{
     task::{FIND_WITHIN, Fail, Served, survive},
 };
 use futures_util::{StreamExt, stream};
-use oncekv_service::{Request, Response, Stray};
+use oncekv_service::{Request, Response};
 use oncekv_storage::{Result, View};
 use oncekv_types::{Destination, Format, Item, Key, Move, Span};
 use oncekv_wire::Op;
@@ -22,7 +22,8 @@ pub enum Verdict {
     /// This node lacks a key that may have the value now.
     Needed,
     Needless,
-    Stray(Stray),
+    /// With the move that has been lost, and whether that is known to be of this very value.
+    Stray(Move, bool),
 }
 
 pub async fn release_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
@@ -36,7 +37,7 @@ pub async fn release_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
 pub async fn release_all_but_strays(cx: &Cx, router: &Router) -> Served<bool> {
     let is_needless = async |(item, moved): (Item, Move)| {
         Ok(!cx.env(|env| retained::is_recovered_since(env, &Span::all(), moved.to.began))
-            || !matches!(judge(cx, router, item, moved).await?, Verdict::Stray(_)))
+            || !matches!(judge(cx, router, item, moved).await?, Verdict::Stray(..)))
     };
     release(cx, is_needless).await
 }
@@ -58,13 +59,9 @@ pub async fn judge(cx: &Cx, router: &Router, item: Item, first: Move) -> Served<
     }
     records.push(first.clone());
     let (mut trail, mut verdict) = (Trail::from_item(&item, records), Verdict::Needless);
-    let stray = |Move { to, stamp, .. }: Move, is_certain| {
-        let (id, old_name) = (Key::retained(first.to.version), first.from.clone());
-        Ok(Verdict::Stray(Stray { id, old_name, new_name: to.key, is_certain, stamp }))
-    };
     // The record of its own move may be lost.
     if !trail.is_certain() && is_recovered(&first.from) {
-        return stray(first.clone(), false);
+        return Ok(Verdict::Stray(first, false));
     }
     while let Some(moved) = trail.pop() {
         let (Destination { key, version, .. }, is_certain) = (&moved.to, trail.is_certain());
@@ -73,7 +70,7 @@ pub async fn judge(cx: &Cx, router: &Router, item: Item, first: Move) -> Served<
             && records.iter().all(|next| next.version != *version)
             && head(cx, router, key).await?.is_none_or(|there| there.version != *version)
         {
-            return stray(moved, is_certain);
+            return Ok(Verdict::Stray(moved, is_certain));
         }
         trail.go_on(&moved, records);
         let held = cx.env(|env| retained::held_item(env, key))?.map(|own| own.stamp());

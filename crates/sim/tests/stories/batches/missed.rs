@@ -705,3 +705,25 @@ fn a_recovery_names_no_whole_batch_though_the_survivor_is_killed_just_after_a_ch
         assert_eq!(kill_all_and_recover(cluster, 0, [1, 2]), [].into());
     });
 }
+
+/// The save comes without its value, and with the record of the second move. So the value before it is retained for that move too.
+#[test]
+fn a_value_keeps_a_name_though_an_earlier_one_of_its_old_name_is_retained_for_the_same_move() {
+    tell_on_ranges(3, true, |cluster| {
+        let (first, between) = ("front-00-first", &*name(0));
+        version(cluster.put(0, first, 2000));
+        cluster.eventually("not verified", Cluster::verify);
+        let (behind, others) = leave_behind(cluster, "front-z");
+        let values = [between, first].map(|name| value_of(cluster, name));
+        cluster.kill(behind);
+        cluster.sleep(secs(3));
+        version(cluster.put(others[0], between, 10_000));
+        for (from, to) in [(between, "front-z"), ("front-z", "front-zz"), (first, between), (between, "front-z")] {
+            rename(cluster, from, to);
+        }
+        cluster.sleep(secs(5));
+        cluster.start(behind);
+        lose(cluster, others);
+        assert_eq!([between, "front-z"].map(|name| value_of(cluster, name)), values);
+    });
+}
