@@ -306,3 +306,19 @@ fn a_running_nodes_drive_is_not_erased_while_it_is_away() {
     rig.disk.close();
     assert!(erase().unwrap() && !rig.path(0, 0).exists());
 }
+
+/// It may have turned read-only, as ext4 does after an error.
+#[test]
+fn a_drive_that_is_off_the_list_is_read_and_never_written() {
+    let rig = Rig::new();
+    let (path, config) = (rig.config.drives[0].with_file_name("d"), rig.config.clone());
+    init_drive(&Config { drives: vec![path.clone()], ..config }, &path, false).unwrap();
+    fs::write(path.join(file(0).to_string()), [7; BLOCK]).unwrap();
+    // A node mends that on the drives that it lists.
+    fs::remove_file(path.join("label.b")).unwrap();
+    rig.disk.watch_drive(path.to_str().unwrap(), true);
+    let mount = rig.mount(3);
+    assert_eq!(rig.read(mount, region(0, 0, BLOCK), Purpose::Get).unwrap(), [7; BLOCK][..]);
+    assert!(rig.run(mount, append_block(1, 0)).is_err());
+    assert_eq!(fs::read_dir(&path).unwrap().count(), 2);
+}

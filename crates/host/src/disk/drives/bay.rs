@@ -111,8 +111,9 @@ impl Bay {
         }
         if self.probes.len() < MOST_PROBES {
             let ((sender, found), path, prober) = (channel(), self.path.clone(), prober.clone());
+            let is_listed = self.is_listed;
             // Without a thread, the next look tries again.
-            if threads::spawn("drive-probe", move || _ = sender.send(prober.probe(&path))).is_ok() {
+            if threads::spawn("drive-probe", move || _ = sender.send(prober.probe(&path, is_listed))).is_ok() {
                 self.probes.push((self.ticks, found));
             }
         }
@@ -204,14 +205,14 @@ pub fn describe(id: MountId, device: &Device, limit_bytes: u64) -> Result<Mount,
 
 #[derive(Default)]
 pub struct Prober {
-    /// `None` if drives are only read.
+    /// `None` for a node that is stopped.
     pub config: Option<Config>,
     pub bad_blocks: Arc<Mutex<BadBlocks>>,
 }
 
 impl Prober {
-    /// It writes nothing.
-    pub fn probe(&self, path: &Path) -> Found {
+    /// It writes nothing, and only a drive that `is_listed` is ever written to.
+    pub fn probe(&self, path: &Path, is_listed: bool) -> Found {
         let probe = || -> anyhow::Result<_> {
             let Some(folder) = if_present(DriveFolder::open(path))? else { return Ok(None) };
             // An earlier mount keeps the lock while any of its operations hangs. So no late write can follow a new listing.
@@ -219,7 +220,7 @@ impl Prober {
             let Some(label) = folder.label_on_device()? else { return Ok(None) };
             self.config.iter().try_for_each(|config| check_encrypted(config, path))?;
             folder.unlock()?;
-            Ok(Some(Device::new(new_mount_id(), folder, label, self)?))
+            Ok(Some(Device::new(new_mount_id(), folder, label, is_listed, self)?))
         };
         probe().map_err(|error| Absence::Failed(format!("{error:#}")))?.ok_or(Absence::Unlabelled)
     }

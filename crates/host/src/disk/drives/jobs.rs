@@ -56,7 +56,13 @@ pub struct Device {
 }
 
 impl Device {
-    pub fn new(mount: MountId, folder: DriveFolder, label: Label, prober: &Prober) -> io::Result<Self> {
+    pub fn new(
+        mount: MountId,
+        folder: DriveFolder,
+        label: Label,
+        is_writable: bool,
+        prober: &Prober,
+    ) -> io::Result<Self> {
         let space = folder.space()?;
         Ok(Self {
             mount,
@@ -70,7 +76,7 @@ impl Device {
             labelling: Mutex::default(),
             is_ours: false.into(),
             has_moved: false.into(),
-            is_writable: prober.config.is_some(),
+            is_writable,
             bad_blocks: prober.bad_blocks.clone(),
         })
     }

@@ -16,7 +16,7 @@ impl StoppedDrives {
     pub fn watch(&self, path: &str) {
         let mut drives = self.0.lock();
         if drives.iter().all(|(other, _)| other != path) {
-            drives.push((path.into(), Prober::default().probe(path.as_ref()).into()));
+            drives.push((path.into(), Prober::default().probe(path.as_ref(), false).into()));
         }
     }
 
