@@ -4,7 +4,7 @@ use crate::output::{bytes, counted, time};
 use oncekv_service::{
     Affected, CERTIFICATE_WARNING, ClusterStatus, Health, NodeStatus, NotUpgraded, Outage, RepairHolds, Slowness,
 };
-use oncekv_types::{Formats, REPAIR_FILLS_PERCENT, REPLICAS};
+use oncekv_types::{DriveMetrics, Formats, REPAIR_FILLS_PERCENT, REPLICAS};
 use std::collections::BTreeSet;
 
 /// A disk with less than this share left gets a warning.
@@ -299,6 +299,18 @@ fn short_of_space(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
     if let Some(lacking) = disk.lacking_bytes.map(bytes) {
         let step = format!("give the file system of {name} {lacking} more room, or move its folder to a larger one");
         return Some((format!("{name} has no room for a checkpoint, so deletes free nothing there"), Some(step)));
+    }
+    // The room of its drives says nothing of that.
+    let has_room = |drive: &DriveMetrics| drive.live_bytes < drive.capacity_bytes / 5 * 4;
+    if let Some(tiers) = disk.tiers.as_ref().filter(|it| disk.index_bytes > it.flash_capacity_bytes / 3)
+        && tiers.drives.iter().any(has_room)
+    {
+        let (index, flash) = (bytes(disk.index_bytes), bytes(tiers.flash_capacity_bytes));
+        let problem = format!(
+            "The index of {name} takes {index} of its {flash} of flash. It has all keys and all values of up to 1 KiB, and \
+             can't move to drives, so puts get 507 once it fills the flash"
+        );
+        return Some((problem, Some(format!("delete keys, give {name} more flash, or add nodes"))));
     }
     let problem = if let Some(excess) = disk.overcommitted_bytes.map(bytes) {
         format!(

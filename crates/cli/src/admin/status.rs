@@ -267,6 +267,21 @@ mod tests {
     }
 
     #[test]
+    fn drives_are_no_advice_for_a_flash_that_its_index_fills() {
+        let advises_drives = |live_bytes| {
+            let (mut status, state) = (healthy(), oncekv_types::DriveState::Up);
+            let drives = vec![DriveMetrics { state, capacity_bytes: 1000, live_bytes, ..Default::default() }];
+            let disk = &mut status.nodes[0].metrics.disk;
+            (disk.full, disk.index_bytes) = (true, 31_000_000);
+            disk.tiers =
+                Some(oncekv_types::Tiers { drives, flash_capacity_bytes: 64 << 20, ..Default::default() }.into());
+            ["add drives", "The index of n1 takes 31.0 MB of its 67.1 MB of flash"]
+                .map(|text| render(&status).contains(text))
+        };
+        assert_eq!([0, 900].map(advises_drives), [[false, true], [true, false]]);
+    }
+
+    #[test]
     fn a_drain_that_cannot_end_says_why() {
         let mut status = healthy();
         status.nodes[0].draining = true;

@@ -162,3 +162,21 @@ fn a_node_of_the_first_format_takes_drives() {
     read_all(&cluster);
     assert!(before.len() > 900 && sample(&cluster) == before);
 }
+
+#[test]
+fn the_status_says_that_small_values_fill_the_flash_and_advises_no_drives() {
+    let cluster = Cluster::start(&format!("--nodes 1 --drives 2 {SMALL}"));
+    let put = |folder: u64| {
+        let bytes = value(folder);
+        let line = |(at, value): (usize, &[u8])| {
+            [format!("{{\"put\":\"{folder}/{at}\",\"size\":1000}}\n").as_bytes(), value, b"\n"].concat()
+        };
+        let body = Vec::from_iter(bytes.chunks(1000).take(500).enumerate().flat_map(line));
+        cluster.node(1).send("POST", "/v1/batch", &[], &body).status
+    };
+    assert!(
+        (0..200).map(put).inspect(|status| assert!(matches!(status, 200 | 429 | 503 | 504 | 507))).any(|it| it == 507)
+    );
+    until_advised(&cluster, "give n1 more flash");
+    assert!(!String::from_utf8_lossy(&cluster.run("status").out).contains("add drives"));
+}
