@@ -78,7 +78,7 @@ answers right, and the scrub finds the rest.
 
 A file that the accounts don't know is nearly always dead: a crash came before its checkpoint. The first version removed those as soon as the node lacked nothing. But an old flash of a single node lacks nothing, as far as it can know, and
 removed within a second what the current flash needed. Now they stay until room is short, or a purge. Each checkpoint sets four file numbers aside, so a higher one proves that the flash is old, as
-over four longer files suggest. Such a drive is *ahead*, and nothing on it is removed or written over until the other drives are full, or a full flash has no other way out. While the node is known to have lost batches, not even then.
+over four longer files suggest. Such a drive is *ahead*, and nothing on it is removed or written over until the other drives are full, or a full flash has no other way out. While the node is known to have lost batches, that also takes other nodes that serve its ranges.
 
 A drive that is taken off the list is only read. A copy of the data folder remembers the original's paths, and would have emptied the original's drives.
 

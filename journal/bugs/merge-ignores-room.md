@@ -14,7 +14,7 @@ values and half of the log's reserve is gone. Nothing is given up, and it can be
 **Wrong guesses.** One look for each page was too few: a page may have 2 MiB of rows. With small pages, the refusal of small values had hidden the bug.
 And we first blamed the story, and gave it a smaller disk and a node of its own choice. That version stays, as `a_merge_on_a_disk_that_is_too_small_is_refused_and_loses_nothing`.
 
-**What stays.** Other copies' receipts are added in one step at the end, with no look at the room.
+Other copies' receipts were [missed at first](merged-receipts-ignore-room.md).
 
 **Cost.** On a nearly full node, a merge that might have fitted into the reserves asks for more room.
 

@@ -1,13 +1,20 @@
-# A nearly full node that begins to lag is sent more than it can hold
+# A nearly full node that began to lag was sent more than it could hold
 
-**Open.** Found by the simulator (seed 9001924 of `dfaa8a9a`, `not verified`). The smallest of three nodes moved values to its drives more slowly than they came, and fell behind.
-In the end it was full, and lacked nine values, even after twenty others were deleted. The other two had them all.
+**Found by** the simulator (seed 9001924 of `dfaa8a9a`, and 9510573 and 9517674 of release 0.7.0).
 
-**Cause, by reading.** [An earlier fix](restarted-node-s-room-is-spent-twice.md) counts what a voter lacks from its last report before it *lagged*. But a voter lags only once it is 1.5 s behind.
-Until then each of its reports replaces the last, and shows nothing of the entries that it has yet to take. So its room is given out again at each tick.
+**How it showed.** The smallest of three nodes fell behind. In the end it was full, and lacked up to 98 values that the other two had.
 
-**A wrong guess.** The busy range got another leader near the end, and that fix had left new leaders out. A story with a change of leader failed, but so did its control without one: by 24 values.
+**Cause.** [An earlier fix](restarted-node-s-room-is-spent-twice.md) counts what a voter lacks from its last report before it *lagged*. But it lagged only once it was 1.5 s behind, and only for
+the leader of that range. Until then each report gave its room out again, and a new leader began from a report that was megabytes behind.
 
-**Not tried.** To count from the last report at which the voter was at most two heartbeats behind would narrow this to 0.4 s. To close it, a report must say which entries it has seen.
+**Fix.** A report says whether it leaves entries out: some wait for the disk, or a heartbeat has named a commit that a voter lacks. No node takes such a report as its starting point.
+A follower hears of its lag up to a heartbeat late, so the count begins one report earlier.
 
-**Test.** `a_nearly_full_node_that_begins_to_lag_is_sent_no_more_than_it_can_hold` is an expected failure.
+**Not chosen.** A report could name its last entry in each range, or heartbeats could carry the bytes that a follower lacks. The first is thousands of numbers in each pong. The second counts
+every overwrite, so a lagging node with plenty of room would stop saves.
+
+**A wrong guess** that was half right: a story with a change of leader had failed, but so had its control, and we dropped that cause.
+
+**Cost.** While a nearly full node lags, its room counts as less by up to 0.3 s of puts. Release 0.7.0 doesn't send the flag.
+
+**Tests.** `a_nearly_full_node_that_begins_to_lag_is_sent_no_more_than_it_can_hold` and `a_new_leader_sends_a_nearly_full_node_that_lags_no_more_than_it_can_hold`.

@@ -6,7 +6,7 @@ use crate::{
     env::{Env, PeerNews},
     recovery,
     replicas::{
-        Notice, Replicas, contest, missing, open, outrun, presence, receive, settle,
+        Notice, Replica, Replicas, contest, missing, open, outrun, presence, receive, settle,
         stalls::Stalls,
         tick::{self, Ticker},
     },
@@ -298,6 +298,10 @@ impl Core {
         let entries_wait = !self.wants_log() && env.store.is_backlogged(0);
         env.peers.set_empty(env.id, replicas.iter().len() == 0);
         env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), entries_wait);
+        let lacks_entries =
+            |it: &Replica| it.range().voters().any(|node| node == env.id) && it.group().lacks_entries(&env.peers);
+        env.peers
+            .set_lacks_entries(services.inbox.with(|inbox| inbox.is_held_up()) || replicas.iter().any(lacks_entries));
         let late = services.metrics.time(|watch| watch.on_tick(now, env.peers.tick(), env.peers.own().backlogged));
         env.peers.silences.note_lateness(late);
         self.spread_peer_news(replicas, env);

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-/// A batch that has been prepared ends long before this, unless its home has no majority.
+/// A batch that has been prepared ends long before this, unless its home has no majority. Its replica then renews the promise.
 const HELD_FOR: Duration = Duration::from_secs(30);
 const USUALLY_HELD_FOR: Duration = Duration::from_secs(5);
 /// A resolution may take several entries, one after the other.

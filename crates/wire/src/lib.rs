@@ -97,6 +97,9 @@ pub struct Vitals {
     /// Format 7. One of its drives is away or lost.
     #[n(18)]
     pub lacks_drive: Option<bool>,
+    /// Some leader has committed entries that it has yet to take, and that its room doesn't show.
+    #[n(19)]
+    pub lacks_entries: Option<bool>,
 }
 
 /// The cluster's life since its disks may last have gone back to copies: since all its nodes were down, or an admin vouched for one.

@@ -63,9 +63,9 @@ impl Reports {
         self.state.with(|state| now < state.hurry_until)
     }
 
-    /// As placement has last said.
+    /// As placement has last said. Until it has answered, it may be.
     pub fn is_repair_paused(&self) -> bool {
-        self.state.with(|state| state.is_repair_paused)
+        self.state.with(|state| state.is_repair_paused || !state.answered)
     }
 
     pub async fn report_forever(self: Arc<Self>) -> Served<()> {

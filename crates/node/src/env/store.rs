@@ -106,6 +106,10 @@ impl StoreHandle {
         self.0.settle_promises(range, applied, last, has_intents);
     }
 
+    pub fn room_for_step(&mut self, rows: usize, bytes: usize) -> Room {
+        self.0.room_for_step(rows, bytes)
+    }
+
     pub fn allows_step(&mut self, rows: usize) -> bool {
         self.0.allows_step(rows)
     }

@@ -16,7 +16,8 @@ use crate::{
     replicas::{
         Census, Count, Replicas,
         copies::{Difference, Target},
-        rows, spares, split,
+        rows::{self, NamedRow},
+        spares, split,
     },
     task::{Fail, Served, Shared},
 };
@@ -115,9 +116,9 @@ impl CatchUp {
         let since = since.filter(|_| changes_only.is_some());
         self.learn_routes(leader, self.cx.with(|replicas, _| split::passed_over(replicas, shape, &state))?).await?;
         let snapshot = moved::Source { leader, id: source, state: &state, since };
-        let mut departures = Departures::list(&self.cx, &self.repair, &snapshot).await?;
+        let mut departures = Departures::new(&self.cx, &self.repair, &snapshot);
         let (shape, mut waiting) = moved::hand_on(&self.cx, &self.repair, shape, snapshot, &mut departures).await?;
-        departures.retain_all(&self.cx, &mut waiting).await?;
+        departures.retain_all(&mut waiting).await?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let shape = self.cx.with(|replicas, env| {
             split::commit_before_copy(replicas, env, &state);
@@ -236,7 +237,7 @@ impl CatchUp {
                 let steps = match differences.iter().all(|(key, _)| key.is_in_history()) {
                     // No old row would go, and each step walks the history.
                     true => vec![differences],
-                    false => in_steps(&self.cx, differences, |(key, item)| (key, item.as_ref())),
+                    false => in_steps(&self.cx, differences, difference_bytes),
                 };
                 let mut steps = steps.into_iter().peekable();
                 let mut needed = Vec::new();
@@ -247,7 +248,7 @@ impl CatchUp {
                 needed.sort_by(|one, other| one.key.cmp(&other.key));
                 needed
             }
-            None => self.adopt_items(copy, differences).await?,
+            None => self.adopt_items(copy, differences, &BTreeSet::new()).await?,
         };
         needed.retain(|_| !copy.is_keys_only);
         let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
@@ -255,11 +256,18 @@ impl CatchUp {
         self.repair.copy(Lenders::Foremost(copy.leader), needed, still_wanted, |_, _| {}).await.map(drop)
     }
 
-    /// Returns the blobs that they lack.
-    async fn adopt_items(&self, copy: &Copy, differences: Vec<Difference>) -> Served<Vec<Located>> {
+    /// Returns the blobs that they lack. The rows of the clients' keys that are `shrinking` need no room.
+    async fn adopt_items(
+        &self,
+        copy: &Copy,
+        differences: Vec<Difference>,
+        shrinking: &BTreeSet<Key>,
+    ) -> Served<Vec<Located>> {
         let mut needed = Vec::new();
-        for step in in_steps(&self.cx, differences, |(key, item)| (key, item.as_ref())) {
-            let step = self.those_that_fit(copy, step, takes_room).await?;
+        let takes_room =
+            |view: &View, it: &Difference| Ok(!shrinking.contains(&it.0.client_key()) && takes_room(view, it)?);
+        for step in in_steps(&self.cx, differences, difference_bytes) {
+            let step = self.those_that_fit(copy, step, difference_bytes, takes_room).await?;
             needed.extend(self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, step))?);
         }
         Ok(needed)
@@ -273,24 +281,35 @@ impl CatchUp {
         mut differences: Vec<Difference>,
         next: Option<&Key>,
     ) -> Served<Vec<Located>> {
+        let view = self.cx.env(|env| env.store.view().clone());
+        let is_due = |key: &Key| next.is_none_or(|next| key.client_key().history().end <= *next);
+        // Or a full index would keep a long row for lack of room for the marker that replaces it.
+        let shrinking = put_off.with(|put_off| {
+            let is_whole = |(key, _): &&Difference| is_due(key) && !put_off.unfinished.contains(&key.client_key());
+            shrinking(&view, put_off.differences.iter().chain(&differences).filter(is_whole))
+        })?;
+        drop(view);
         // The staged value that is here may be the one that has become current.
         let is_added = |(key, item): &mut Difference| key.order().is_some() && item.is_some();
         let added = Vec::from_iter(differences.extract_if(.., is_added));
-        let extended = BTreeSet::from_iter(added.iter().map(|(key, _)| key.client_key()));
-        let mut needed = kin::share(&self.cx, self.adopt_items(copy, added).await?).await?;
+        let extended = &BTreeSet::from_iter(added.iter().map(|(key, _)| key.client_key())) - &shrinking;
+        let mut needed = kin::share(&self.cx, self.adopt_items(copy, added, &shrinking).await?).await?;
         let (current, removed) = put_off.with(|put_off| {
             put_off.unfinished.extend(extended.into_iter().filter(|_| copy.is_partial.with(|is_partial| *is_partial)));
             put_off.differences.extend(differences);
-            let is_due = |(key, _): &mut Difference| next.is_none_or(|next| key.client_key().history().end <= *next);
             // What a history loses makes room.
             let is_safe = |(key, _): &Difference| !put_off.unfinished.contains(key);
-            put_off.differences.extract_if(.., is_due).filter(is_safe).partition(|(_, item)| item.is_some())
+            put_off
+                .differences
+                .extract_if(.., |(key, _)| is_due(key))
+                .filter(is_safe)
+                .partition(|(_, item)| item.is_some())
         });
         let (staged, current): (Vec<_>, _) = Vec::into_iter(current).partition(|(key, _)| key.is_staged_row());
         for items in [current, staged] {
-            needed.extend(kin::share(&self.cx, self.adopt_items(copy, items).await?).await?);
+            needed.extend(kin::share(&self.cx, self.adopt_items(copy, items, &shrinking).await?).await?);
         }
-        self.adopt_items(copy, removed).await?;
+        self.adopt_items(copy, removed, &shrinking).await?;
         Ok(needed)
     }
 
@@ -299,12 +318,13 @@ impl CatchUp {
         &self,
         copy: &Copy,
         changes: Vec<T>,
+        size_bytes: impl Fn(&T) -> usize,
         takes_room: impl Fn(&View, &T) -> Result<bool>,
     ) -> Served<Vec<T>> {
         if copy.target.range == RangeId::SYSTEM {
             return Ok(changes);
         }
-        if await_room(&self.cx, changes.len()).await {
+        if await_room(&self.cx, changes.len(), changes.iter().map(size_bytes).sum()).await {
             return Ok(changes);
         }
         let view = self.cx.env(|env| env.store.view().clone());
@@ -345,12 +365,13 @@ impl CatchUp {
                 next = Some(end);
             }
             // With long keys, a whole page may be more than the index has room for.
-            let steps = in_steps_of(&self.cx, listed, |(name, row)| name.len() + minicbor::len(row));
+            let size_bytes = |(name, row): &NamedRow| name.len() + minicbor::len(row);
+            let steps = in_steps(&self.cx, listed, size_bytes);
             let (mut steps, mut start) = (steps.into_iter().peekable(), start);
             while let Some(step) = steps.next() {
                 let end = steps.peek().map(|following| following[0].0.clone()).or_else(|| next.clone());
                 let adds_row = |view: &View, (name, _): &(Bytes, _)| Ok(rows::get(view, kind, name)?.is_none());
-                let step = self.those_that_fit(copy, step, adds_row).await?;
+                let step = self.those_that_fit(copy, step, size_bytes, adds_row).await?;
                 self.cx.with(|replicas, env| match new_only {
                     true => copy.target.add_rows(replicas, env, kind, step),
                     false => copy.target.adopt_rows(replicas, env, kind, (&start, end.as_ref()), step),
@@ -363,13 +384,14 @@ impl CatchUp {
     }
 }
 
-/// Waits until the index can take so many changes. Returns whether those may also make it grow.
-pub(super) async fn await_room(cx: &Cx, rows: usize) -> bool {
-    while cx.env(|env| env.store.room_in_index() == Room::Soon || env.store.is_behind() || !env.store.allows_step(rows))
-    {
-        cx.tick().await;
+/// Waits until the index can take so many rows, of this size in all. Returns whether those may also make it grow.
+pub(super) async fn await_room(cx: &Cx, rows: usize, bytes: usize) -> bool {
+    loop {
+        match cx.env(|env| env.store.room_for_step(rows, bytes)) {
+            Room::Soon => cx.tick().await,
+            room => return room == Room::Now,
+        }
     }
-    cx.env(|env| !env.store.index_is_short())
 }
 
 /// Whether the source can name each row of the kind that the missed entries may have made.
@@ -393,15 +415,29 @@ fn takes_room(view: &View, (key, item): &Difference) -> Result<bool> {
     Ok(view.item(key)?.is_none_or(|old| row_bytes(item) > freed_bytes(&old.item)))
 }
 
-/// There is at least one.
-pub(super) fn in_steps<T>(cx: &Cx, changes: Vec<T>, row: fn(&T) -> (&Key, Option<&Item>)) -> Vec<Vec<T>> {
-    in_steps_of(cx, changes, |change| {
-        let (key, item) = row(change);
-        key.raw().len() + item.map_or(0, row_bytes)
-    })
+/// Of the key's row, or its removal.
+pub(super) fn size_bytes(key: &Key, item: Option<&Item>) -> usize {
+    key.raw().len() + item.map_or(0, row_bytes)
 }
 
-fn in_steps_of<T>(cx: &Cx, changes: Vec<T>, size_bytes: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+fn difference_bytes((key, item): &Difference) -> usize {
+    size_bytes(key, item.as_ref())
+}
+
+/// The clients' keys whose rows take no more room once they have all these changes.
+fn shrinking<'a>(view: &View, changes: impl Iterator<Item = &'a Difference>) -> Result<BTreeSet<Key>> {
+    let mut growth = BTreeMap::<Key, i64>::new();
+    for (key, item) in changes {
+        let owner = key.client_key();
+        let bytes = |item: Option<&Item>| item.map_or(0, |item| size_bytes(&owner, Some(item)) as i64);
+        let more_bytes = bytes(item.as_ref()) - bytes(view.item(key)?.as_ref().map(|old| &old.item));
+        *growth.entry(owner).or_default() += more_bytes;
+    }
+    Ok(growth.into_iter().filter(|(_, bytes)| *bytes <= 0).map(|(key, _)| key).collect())
+}
+
+/// There is at least one.
+pub(super) fn in_steps<T>(cx: &Cx, changes: Vec<T>, size_bytes: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
     let step_bytes = cx.env(|env| env.least_step_bytes()) as usize;
     let (mut steps, mut step, mut bytes) = (Vec::new(), Vec::new(), 0);
     for change in changes {

@@ -14,7 +14,7 @@
 
 use super::{
     ValueRepair,
-    catch_up::{await_room, in_steps},
+    catch_up::{await_room, in_steps, size_bytes},
     moved_away::Departures,
 };
 use crate::{
@@ -61,11 +61,11 @@ pub(super) struct Source<'a> {
     pub since: Option<Basis>,
 }
 
-struct Handover<'a> {
+struct Handover<'a, 'b> {
     cx: &'a Cx,
     repair: &'a ValueRepair,
     source: Source<'a>,
-    departures: &'a mut Departures,
+    departures: &'a mut Departures<'b>,
     target: Target,
     holders: Holders,
     /// Their keys hold blobs that others may yet take.
@@ -82,7 +82,7 @@ pub(super) async fn hand_on(
     repair: &ValueRepair,
     shape: Unique,
     source: Source<'_>,
-    departures: &mut Departures,
+    departures: &mut Departures<'_>,
 ) -> Served<(Unique, BTreeSet<Key>)> {
     let RangeState { range, stamps, applied, .. } = source.state;
     let (own_end, after) = cx.with(|replicas, _| {
@@ -108,7 +108,7 @@ pub(super) async fn hand_on(
     Ok((handover.target.shape, handover.waiting))
 }
 
-impl Handover<'_> {
+impl Handover<'_, '_> {
     /// A page of the changed keys, and where the next begins.
     async fn changes(&self, from: Key) -> Served<(Vec<(Key, Option<Item>)>, Key)> {
         let op = Op::ListItems { source: self.source.id, from, end: None, after: None };
@@ -176,6 +176,7 @@ impl Handover<'_> {
         };
         let (found, mut ready) = (Vec::from_iter(items.into_iter().filter_map(with_holders)), Vec::new());
         self.cx.warm(Vec::from_iter(found.iter().map(|moved| &moved.key))).await?;
+        let mut replaced = BTreeSet::new();
         for moved in found {
             let own = moved.key.client_key();
             // The copy itself passes blobs between a key's versions, unless that key is to be replaced before it begins.
@@ -185,7 +186,9 @@ impl Handover<'_> {
             if self.is_beyond_snapshot(&moved) && self.cx.env(|env| is_outdated(env.store.view(), &moved))? {
                 continue;
             }
-            let had = self.cx.env(|env| env.store.view().item(&moved.key))?.map_or(Vec::new(), |it| it.intact_blobs());
+            let had = self.cx.env(|env| env.store.view().item(&moved.key))?;
+            replaced.extend(had.as_ref().map(|_| moved.key.clone()));
+            let had = had.map_or(Vec::new(), |it| it.intact_blobs());
             let mut lost = had.iter().filter(|blob| moved.item.blobs().all(|kept| kept != **blob));
             if lost.any(|blob| self.holders.get(&blob.version) == Some(&moved.key)) {
                 self.put_off.insert(moved.key.clone(), moved);
@@ -193,6 +196,7 @@ impl Handover<'_> {
                 ready.push(moved);
             }
         }
+        self.departures.look_up(replaced).await?;
         self.write_all(ready).await
     }
 
@@ -225,10 +229,7 @@ impl Handover<'_> {
     }
 
     async fn write_all(&mut self, moved: Vec<Moved>) -> Served<()> {
-        for step in in_steps(self.cx, moved, |moved| (&moved.key, Some(&moved.item)))
-            .into_iter()
-            .filter(|step| !step.is_empty())
-        {
+        for step in in_steps(self.cx, moved, row_bytes).into_iter().filter(|step| !step.is_empty()) {
             self.write(step).await?;
         }
         Ok(())
@@ -240,7 +241,9 @@ impl Handover<'_> {
         let look_up = move |view: &View| view.look_up(holders).map(drop);
         self.cx.read_index(&self.cx.env(|env| env.store.view().clone()), look_up).await?;
         // A later step may replace the holder of a blob that an earlier one has not taken.
-        if !self.waiting.is_empty() || !await_room(self.cx, 2 * step.len()).await {
+        if !self.waiting.is_empty()
+            || !await_room(self.cx, 2 * step.len(), 2 * step.iter().map(row_bytes).sum::<usize>()).await
+        {
             for Moved { key, blobs, .. } in step {
                 self.waiting.extend(blobs.into_iter().map(|(holder, _)| holder).chain([key]));
             }
@@ -272,6 +275,10 @@ impl Handover<'_> {
         })?;
         Ok(())
     }
+}
+
+fn row_bytes(moved: &Moved) -> usize {
+    size_bytes(&moved.key, Some(&moved.item))
 }
 
 /// Whether this node knows of a later change to the key.

@@ -2,95 +2,133 @@
 
 use super::{
     ValueRepair,
-    catch_up::{await_room, in_steps},
+    catch_up::{await_room, in_steps, size_bytes},
     moved::Source,
 };
 use crate::{
     cx::Cx,
     env::Env,
-    replicas::{Replicas, retained},
+    replicas::{Replicas, retained, rows},
     task::{Fail, Served},
     upkeep::moves,
 };
 use bytes::Bytes;
-use oncekv_types::{Key, Move, MoveName, NodeId, Span};
+use oncekv_types::{Descriptor, Item, Key, Move, MoveName, NodeId, Span, Unique};
 use oncekv_wire::{Op, RangeState, Reply, RowKind};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The keys here whose values the snapshot's moves have taken away, each with the first such move.
-#[derive(Default)]
-pub(super) struct Departures(BTreeMap<Key, Move>);
+/// A key's item here, and the first move since.
+struct Departure {
+    item: Item,
+    moved: Move,
+}
 
-impl Departures {
-    /// Call it before the copy changes any key.
-    pub async fn list(cx: &Cx, repair: &ValueRepair, source: &Source<'_>) -> Served<Self> {
-        let (mut found, RangeState { range, stamps, .. }, kind) =
-            (Self::default(), source.state, RowKind::Move.named());
-        if stamps.has_moves() {
-            found
-                .add(cx, repair, source.leader, |from| Op::ListRows { source: source.id, from, new_only: None, kind })
-                .await?;
-        }
-        // After a split that it has missed, the replica hands blobs on beyond the snapshot too.
-        let own_end = cx.with(|replicas, _| replicas.get(range.id).map(|own| own.range().span.end.clone()));
-        let span = Span { start: range.span.end.clone(), end: own_end.unwrap_or_default() };
-        if stamps.tracks_histories() && !span.is_empty() {
-            found
-                .add(cx, repair, source.leader, |from| Op::ListRemainingRows { span: span.clone(), from, kind })
-                .await?;
-        }
-        Ok(found)
+impl Departure {
+    /// Of the row that retains it, and of its own, which is written again.
+    fn row_bytes(&self) -> usize {
+        2 * (size_bytes(&self.moved.from, Some(&self.item)) + minicbor::len(&self.moved))
+    }
+}
+
+/// Finds the keys here whose values the snapshot's moves have taken away. A range may have millions, so it goes page by page.
+pub(super) struct Departures<'a> {
+    cx: &'a Cx,
+    repair: &'a ValueRepair,
+    leader: NodeId,
+    source: Unique,
+    /// The part of the snapshot that may have moves.
+    listed: Span,
+    /// After a split that it has missed, the replica hands blobs on beyond the snapshot too.
+    beyond: Span,
+    /// Of the keys that have been looked up, and have yet to be replaced.
+    found: BTreeMap<Key, Move>,
+}
+
+impl<'a> Departures<'a> {
+    /// Call it before the copy changes the replica's span.
+    pub fn new(cx: &'a Cx, repair: &'a ValueRepair, source: &Source) -> Self {
+        let RangeState { range: Descriptor { id, span, .. }, stamps, .. } = source.state;
+        let listed = if stamps.has_moves() { span.clone() } else { span.from(&span.end) };
+        let own_end = cx.with(|replicas, _| replicas.get(*id).map(|own| own.range().span.end.clone()));
+        let end = own_end.filter(|_| stamps.tracks_histories()).unwrap_or_default().max(span.end.clone());
+        let beyond = Span { start: span.end.clone(), end };
+        Self { cx, repair, leader: source.leader, source: source.id, listed, beyond, found: BTreeMap::new() }
     }
 
-    async fn add(&mut self, cx: &Cx, repair: &ValueRepair, leader: NodeId, page: impl Fn(Bytes) -> Op) -> Served<()> {
-        let mut from = Some(Bytes::new());
-        while let Some(start) = from {
-            let Reply::Rows { rows, next } = repair.ask(leader, page(start), 0).await? else { return Err(Fail::Lost) };
+    /// Some such keys from `first` on, and the key to go on from.
+    async fn page(&self, first: &Key) -> Served<(BTreeMap<Key, Departure>, Option<Key>)> {
+        let (mut found, kind, first) =
+            (BTreeMap::<Key, Departure>::new(), RowKind::Move, first.max(&self.listed.start));
+        let Some(part) = [&self.listed, &self.beyond].into_iter().find(|part| part.contains(first)) else {
+            return Ok((found, None));
+        };
+        let mut from = Bytes::from(rows::bounds(kind, &part.from(first)).0);
+        loop {
+            let op = match *part == self.listed {
+                true => Op::ListRows { source: self.source, from, new_only: None, kind: kind.named() },
+                false => Op::ListRemainingRows { span: part.clone(), from, kind: kind.named() },
+            };
+            let Reply::Rows { rows, next } = self.repair.ask(self.leader, op, 0).await? else { return Err(Fail::Lost) };
             let listed = rows.iter().map(|(_, row)| row.read().map_err(|_| Fail::Lost));
             let listed = listed.collect::<Served<Vec<Move>>>()?;
-            cx.warm(Vec::from_iter(listed.iter().map(|moved| &moved.from))).await?;
+            self.cx.warm(Vec::from_iter(listed.iter().map(|moved| &moved.from))).await?;
             for moved in listed {
-                let own = cx.env(|env| env.store.view().item(&moved.from))?;
-                if own.is_some_and(|own| own.item.stamp() < moved.stamp)
-                    && self.0.get(&moved.from).is_none_or(|other| moved.stamp < other.stamp)
+                let own = self.cx.env(|env| env.store.view().item(&moved.from))?;
+                if let Some(own) = own.filter(|own| own.item.stamp() < moved.stamp)
+                    && found.get(&moved.from).is_none_or(|other| moved.stamp < other.moved.stamp)
                 {
-                    self.0.insert(moved.from.clone(), moved);
+                    found.insert(moved.from.clone(), Departure { item: own.item, moved });
                 }
             }
-            from = next;
+            // A key's records may lie on several pages.
+            let end = next.as_ref().map_or(part.end.clone(), |name| rows::owner(kind, name));
+            match next {
+                Some(name) if end <= *first => from = name,
+                _ => {
+                    found.remove(&end);
+                    return Ok((found, Some(end)));
+                }
+            }
+        }
+    }
+
+    /// For keys that may be given others' blobs.
+    pub async fn look_up(&mut self, mut keys: BTreeSet<Key>) -> Served<()> {
+        while let Some(first) = keys.first() {
+            let (found, next) = self.page(first).await?;
+            self.found.extend(found.into_iter().filter(|(key, _)| keys.contains(key)).map(|(key, it)| (key, it.moved)));
+            keys = next.map(|next| keys.split_off(&next)).unwrap_or_default();
         }
         Ok(())
     }
 
-    /// For a key that is about to be given another's blobs.
+    /// For a key that has been looked up, and is about to be given another's blobs.
     pub fn retain(&mut self, replicas: &mut Replicas, env: &mut Env, key: &Key) -> Served<()> {
-        Ok(self.0.remove(key).iter().try_for_each(|moved| retained::add(replicas, env, moved).map(drop))?)
+        Ok(self.found.remove(key).iter().try_for_each(|moved| retained::add(replicas, env, moved).map(drop))?)
     }
 
     /// Retains the values whose new names have not been handed their blobs. The keys for which that takes more room than there
     /// is are added to those that are `waiting`, and stay as they are.
-    pub async fn retain_all(mut self, cx: &Cx, waiting: &mut BTreeSet<Key>) -> Served<()> {
-        self.0.retain(|key, _| !waiting.contains(key));
-        let all = Vec::from_iter(self.0.into_values());
-        for page in all.chunks(cx.env(|env| env.settings.step_keys)) {
-            cx.warm(Vec::from_iter(page.iter().flat_map(|moved| [&moved.from, &moved.to.key]))).await?;
-            let mut needed = Vec::new();
-            for moved in page {
-                if let Some(own) = cx.env(|env| env.store.view().item(&moved.from))?
-                    && cx.with(|replicas, env| retained::is_needed(replicas, env, &own.item, moved))?
-                {
-                    needed.push((moved, own.item));
-                }
-            }
-            let steps = in_steps(cx, needed, |(moved, item)| (&moved.from, Some(item)));
+    pub async fn retain_all(self, waiting: &mut BTreeSet<Key>) -> Served<()> {
+        let (cx, mut next) = (self.cx, Some(Key::default()));
+        while let Some(first) = next {
+            let mut page;
+            (page, next) = self.page(&first).await?;
+            page.retain(|key, _| !waiting.contains(key));
+            cx.warm(Vec::from_iter(page.values().map(|it| &it.moved.to.key))).await?;
+            let steps = in_steps(cx, Vec::from_iter(page.into_values()), Departure::row_bytes);
             for step in steps.into_iter().filter(|step| !step.is_empty()) {
-                if await_room(cx, 4 * step.len()).await {
-                    cx.with(|replicas, env| {
-                        step.iter().try_for_each(|(moved, _)| retained::add(replicas, env, moved).map(drop))
-                    })?;
-                } else {
-                    waiting.extend(step.into_iter().map(|(moved, _)| moved.from.clone()));
-                }
+                let has_room = await_room(cx, 4 * step.len(), step.iter().map(Departure::row_bytes).sum()).await;
+                cx.with(|replicas, env| {
+                    for Departure { item, moved } in step {
+                        if has_room {
+                            retained::add(replicas, env, &moved)?;
+                        } else if retained::is_needed(replicas, env, &item, &moved)? {
+                            waiting.insert(moved.from);
+                        }
+                    }
+                    Served::Ok(())
+                })?;
             }
         }
         Ok(())

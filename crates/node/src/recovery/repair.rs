@@ -14,6 +14,7 @@ use crate::{
     replicas::{Replica, Replicas, intents},
     task::{Fail, Served, Shared, survive},
 };
+use oncekv_replication::Group;
 use oncekv_replication::Surroundings;
 use oncekv_service::Response;
 use oncekv_storage::{DrivePolicy, Duty, Located, Result, Room, Store};
@@ -89,7 +90,9 @@ impl ValueRepair {
         env.peers.set_lacks_drive(env.store.lacks_drive());
         let has_peers = replicas.iter().all(|it| it.range().voters().any(|node| node != env.id));
         let lost_after = (!is_paused).then_some(env.settings.repair_after);
-        env.store.set_drive_policy(DrivePolicy { is_allowed: true, has_peers, lost_after });
+        let is_served = |it: &Group| !it.is_leader() && !it.is_in_doubt() && it.has_able_leader(&env.peers);
+        let is_covered = has_peers && replicas.iter().map(Replica::group).filter(|it| it.has_gap()).all(is_served);
+        env.store.set_drive_policy(DrivePolicy { is_allowed: true, has_peers, is_covered, lost_after });
         env.store.set_duty(Duty { leads, is_behind, is_repairing, hurry });
     }
 

@@ -2,7 +2,12 @@
 //!
 //! A command's own length says little: a move names two keys, and writes a whole row, or under a rule three.
 
-use super::{Replica, history, receipts, retained, staging::KeyInstall};
+use super::{
+    Replica, history,
+    intents::{self, Aim},
+    receipts, retained,
+    staging::KeyInstall,
+};
 use crate::{
     env::{Env, RECEIPT_BYTES},
     records::page,
@@ -14,7 +19,7 @@ use oncekv_replication::{
 use oncekv_storage::{Cost, Result, RowSize, Settings};
 use oncekv_types::{Fingerprint, Form, Key, RangeId, VersionId};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Section};
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, time::Duration};
 
 /// What a row takes beyond its key and its contents, until a checkpoint has it.
 const ROW_BYTES: u64 = 120;
@@ -82,6 +87,23 @@ pub fn of_section(env: &Env, replica: Option<&Replica>, holder: &Holder, section
     sum.iter_mut().try_for_each(|sum| sum.batch(holder, &BatchPhase::Prepare { waits: false }, clauses))?;
     let cost = sum.map(|sum| sum.cost).unwrap_or_default();
     Ok(Cost { row_bytes: cost.row_bytes + values.iter().map(staged_and_taken).sum::<u64>(), ..cost })
+}
+
+/// What it takes to resolve each batch that has locked keys here, and that no room is promised to.
+pub fn of_unpaid_batches(env: &Env, replica: &Replica) -> Result<Vec<Cost>> {
+    let mut sums = BTreeMap::new();
+    for row in intents::within(env.store.view(), &replica.range().span) {
+        let (key, intent) = row?;
+        let (batch, keeps) = (intent.holder.batch, intent.keeping.is_some());
+        if intent.aim.changes() && !env.store.ledger().has_prepared(replica.range().id, batch) {
+            let sum = sums.entry(batch).or_insert_with(|| Sum::new(env, replica));
+            match &intent.aim {
+                Aim::Take(taking) => sum.store(&key, sum.size(&taking.from)?, keeps)?,
+                _ => sum.delete(&key, keeps)?,
+            }
+        }
+    }
+    Ok(sums.into_iter().map(|(batch, sum)| Cost { prepares: Some(batch), ..sum.cost }).collect())
 }
 
 /// With the version that it keeps, if any, and its marker.

@@ -9,6 +9,25 @@ use oncekv_replication::Command;
 use oncekv_storage::{Claim, Result, Room};
 use oncekv_types::RangeId;
 
+/// A batch's promise ends with a restart, or a long wait for its home. But its keys stay locked until its rows are written.
+pub(super) fn renew_promises(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+    let mut renewed = Vec::new();
+    for replica in replicas.iter().filter(|it| it.stamps.intents > 0 && it.is_live()) {
+        if env.has_plenty_of_room(replica.range()) {
+            continue;
+        }
+        for cost in cost::of_unpaid_batches(env, replica)? {
+            let store = env.store.writable(replicas.custody);
+            if cost.lasts && store.room_for_rows(cost.row_bytes, Claim::Owed) == Room::Now {
+                store.promise(replica.range().id, cost);
+                renewed.push(replica.range().id);
+            }
+        }
+    }
+    renewed.into_iter().for_each(|range| replicas.touch(range));
+    Ok(())
+}
+
 /// With [`Room::Now`] the room has been promised. Otherwise waiting helps only with [`Room::Soon`].
 pub(super) fn reserve(
     replicas: &Replicas,

@@ -23,14 +23,14 @@ fn table(kind: RowKind) -> NodeTable {
 }
 
 /// The span's rows are filed from the first of these to before the second.
-fn bounds(kind: RowKind, span: &Span) -> (Vec<u8>, Vec<u8>) {
+pub fn bounds(kind: RowKind, span: &Span) -> (Vec<u8>, Vec<u8>) {
     match kind {
         RowKind::Tombstone => (span.start.raw().into(), span.end.raw().into()),
         RowKind::DirtyBundle | RowKind::Intent | RowKind::Move | RowKind::Receipt => receipts::bounds(span),
     }
 }
 
-pub(super) fn owner(kind: RowKind, name: &[u8]) -> Key {
+pub fn owner(kind: RowKind, name: &[u8]) -> Key {
     match kind {
         RowKind::Tombstone => Key::from_raw(name),
         RowKind::DirtyBundle | RowKind::Intent | RowKind::Move | RowKind::Receipt => receipts::owner(name),

@@ -15,11 +15,17 @@ pub struct Inbox {
     messages: VecDeque<(NodeId, GroupMessage)>,
     kept: Kept,
     relays: Relays,
+    is_held_up: bool,
 }
 
 impl Inbox {
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
+    }
+
+    /// Whether entries wait for the disk.
+    pub fn is_held_up(&self) -> bool {
+        self.is_held_up
     }
 
     pub fn push(&mut self, from: NodeId, message: GroupMessage) {
@@ -69,6 +75,7 @@ impl Inbox {
             }
             receive::receive(replicas, env, from, message)?;
         }
+        self.is_held_up = !self.messages.is_empty();
         Ok(())
     }
 }

@@ -363,6 +363,7 @@ impl Group {
     }
 
     fn reply_to_heartbeat(&mut self, leader: ReplicaId, commit: Position, trimmed: Position) -> Received {
+        self.announced = commit.index;
         // A heartbeat comes behind every entry sent before it, so what the log lacks now is not on its way.
         let can_follow = self.learn_commit(trimmed) && self.whole;
         let lacks = (!self.learn_commit(commit)).then_some(commit.index);

@@ -31,6 +31,8 @@ pub struct Group {
     snapshot: Position,
     /// The last entry that it has committed on the others' word alone.
     unsynced_commit: Position,
+    /// The commit index in the last heartbeat.
+    announced: LogIndex,
 }
 
 /// What a replica starts from.
@@ -94,6 +96,7 @@ impl Group {
             has_fetched: false,
             snapshot: Position::default(),
             unsynced_commit: Position::default(),
+            announced: LogIndex(0),
         }
     }
 
@@ -193,6 +196,11 @@ impl Group {
 
     pub fn is_whole(&self) -> bool {
         self.whole
+    }
+
+    /// Whether its leader has committed entries that it has yet to take, or to copy.
+    pub fn lacks_entries(&self, around: &impl Surroundings) -> bool {
+        (!self.whole || self.raft.last().index < self.announced) && self.has_able_leader(around)
     }
 
     /// Whether it has a gap, and has yet to get back all that it may have lost.

@@ -479,6 +479,13 @@ fn a_drive_is_waited_for_while_repair_is_paused() {
         unmount(cluster, 1);
         cluster.sleep(secs(20));
         assert_eq!(cluster.drives(1)[0].state, DriveState::Away);
+        // It starts again while placement is down.
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.start(1);
+        cluster.sleep(secs(20));
+        [0, 2].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.drives(1)[0].state, DriveState::Away);
         pause(cluster, None);
         cluster.sleep(secs(3));
         assert_eq!(cluster.drives(1)[0].state, DriveState::Lost);

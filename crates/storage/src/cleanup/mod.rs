@@ -52,6 +52,8 @@ pub struct Tools<'a> {
     /// What checkpoints are about to free.
     pub dying_bytes: u64,
     pub pinned_bytes: u64,
+    /// What may move from under the open snapshots, before one is ended.
+    pub bearable_bytes: u64,
     pub saved_bytes_total: u64,
     pub index_awaits_merge: bool,
     /// Some keys still point at a blob that has been copied. A search would find it again.
@@ -65,6 +67,11 @@ impl Tools<'_> {
     /// The index keeps its old rows too, until it is merged.
     fn may_move(&self) -> bool {
         self.pinned_bytes <= self.space.available_bytes() / 8 && !self.index_awaits_merge && !self.is_moving_to_drives
+    }
+
+    /// Whether open snapshots can bear a step of this size. They give way only to a put that waits.
+    fn spares_pins(&self, bytes: u64) -> bool {
+        bytes <= self.bearable_bytes || self.demand.awaited_bytes > 0
     }
 
     /// Whether the log's holes can take this much beside what they are promised to.
@@ -136,6 +143,8 @@ impl Cleanup {
     pub fn target(&mut self, chore: Chore, bytes: u64, tools: &mut Tools) -> Option<Target> {
         let target = match chore {
             Chore::Scrub => return None,
+            // A snapshot may have been taken during the read.
+            Chore::Sort if !tools.spares_pins(bytes) => return None,
             // Repairs share the sorted file, so it may have filled up during the read.
             Chore::Sort if tools.space.make_sorted_room(bytes, tools.jobs) => Target::Sorted,
             Chore::Join | Chore::Sort => tools.has_holes_for(bytes).then_some(Target::Holes)?,

@@ -38,7 +38,7 @@ impl Sorter {
 
     /// Begins a step, if there is anything to do and the budget allows.
     pub fn search(&mut self, tools: &mut Tools) {
-        if !tools.budget.allows(User::Sorting) || !tools.may_move() {
+        if !tools.budget.allows(User::Sorting) || !tools.may_move() || !tools.spares_pins(tools.settings.step_bytes) {
             if tools.now - self.allowed_at > tools.settings.idle_after {
                 self.walk.pause();
                 self.vacate.stop_making_way(tools.space);

@@ -279,6 +279,11 @@ impl Account {
         is_sound && self.purge.is_none() && !self.is_leaving
     }
 
+    pub(super) fn begin_refill(&mut self, id: SegmentId) {
+        self.close(id);
+        self.refill = Some(Refill::new(id));
+    }
+
     pub(super) fn is_writing_to(&self, id: SegmentId) -> bool {
         self.write.as_ref().is_some_and(|write| write.file == id)
     }

@@ -30,6 +30,8 @@ pub struct DrivePolicy {
     pub is_allowed: bool,
     /// Whether each range has another node to repair its values from.
     pub has_peers: bool,
+    /// Whether each range in which the flash may have lost something is being served by the others.
+    pub is_covered: bool,
     /// A drive that has been away this long is lost, and so is one that has come and gone for this long. With `None` it is waited for.
     pub lost_after: Option<Duration>,
 }

@@ -2,13 +2,14 @@
 //!
 //! A step finds blobs, reads and checks them, and queues them for the emptiest drive that is free. Their pointers then move
 //! as in any [rewrite](crate::rewrite). Several steps are under way, so that each drive has one.
+//!
+//! Freeing space needs no free space: survivors that can't be appended are written over another file's dead blobs.
 
 use super::{
     Context, Drives, Origin,
     account::Account,
     drives::SHORT_PERCENT,
     lane::{Cursor, Lane},
-    refill::Refill,
 };
 use crate::{
     Result,
@@ -62,6 +63,8 @@ struct Emptying {
     listings: u64,
     /// Each until when.
     left_alone: BTreeMap<SegmentId, Moment>,
+    /// When to look again for a file to refill.
+    refills_at: Moment,
 }
 
 #[derive(Default)]
@@ -109,10 +112,11 @@ impl Mover {
             if may_empty {
                 self.search_drives(drives, cx);
             }
+            let awaits_refill = may_empty && self.keep_refills(drives, cx);
             // A refill takes no free space, so it need not wait for the copies that make some.
             let refills = drives.accounts.iter().any(|drive| drive.refill.is_some());
             let origins = if refills { [Origin::Flash, Origin::Drives] } else { [Origin::Drives, Origin::Flash] };
-            if !origins.into_iter().any(|origin| self.write(origin, drives, cx)) {
+            if !origins.into_iter().any(|origin| self.write(origin, awaits_refill, drives, cx)) {
                 break;
             }
         }
@@ -166,6 +170,35 @@ impl Mover {
         Some(Cursor::File(Tenants::new(cx.index, id, true)))
     }
 
+    /// Gives each drive a refill while blobs can't be appended, so that neither they nor the freeing of space need free space.
+    /// Returns whether one is about to get that.
+    fn keep_refills(&mut self, drives: &mut Drives, cx: &Context) -> bool {
+        let (settings, files, mut awaits_refill) = (&cx.settings.cold, &cx.space.cold, false);
+        let [from_flash, survivor] = self.queues.each_ref().map(|it| disk_bytes(it.read.front().map(|(blob, _)| blob)));
+        let room = drives.room(files, settings);
+        let holds_up_flash =
+            (self.is_hurrying || from_flash > 0) && room.spare_bytes > 0 && room.appendable_bytes() == 0;
+        let is_needed = holds_up_flash
+            || drives.accounts.iter().all(|it| !it.takes_blobs() || it.free_bytes(files, settings) < survivor);
+        if !is_needed || settings.refill_below_percent == 0 {
+            return false;
+        }
+        for drive in drives.accounts.iter_mut().filter(|drive| drive.takes_blobs() && !drive.known.is_ahead) {
+            let emptying = self.emptying.entry(drive.known.number).or_default();
+            if drive.refill.is_some() || cx.now < emptying.refills_at {
+                continue;
+            }
+            if !drive.is_settled() {
+                awaits_refill = true;
+            } else if let Some(id) = emptying.deadest(drive, |id| drive.can_refill(id, files), cx) {
+                drive.begin_refill(id);
+            } else {
+                emptying.refills_at = cx.now + settings.rest;
+            }
+        }
+        awaits_refill
+    }
+
     fn search_drives(&mut self, drives: &mut Drives, cx: &mut Context) {
         let (settings, moving_bytes) = (&cx.settings.cold, self.queues[Origin::Drives as usize].moving_bytes);
         let room = drives.room(&cx.space.cold, settings);
@@ -174,7 +207,7 @@ impl Mover {
         }
         self.emptying.retain(|&number, it| drives.get(number).is_some() || it.lane.is_searching() || it.is_reading);
         for drive in drives.accounts.iter_mut().filter(|drive| drive.state() == DriveState::Up) {
-            let emptying = self.emptying.entry(drive.known.number).or_default();
+            let (emptying, files) = (self.emptying.entry(drive.known.number).or_default(), &cx.space.cold);
             if !emptying.lane.is_ready(cx.now) || emptying.is_reading {
                 continue;
             }
@@ -183,10 +216,17 @@ impl Mover {
                 continue;
             }
             let may_refill = drive.refill.is_none() && room.is_below(settings.refill_below_percent);
-            let may_copy = room.needs_copying() || (drive.refill.is_none() && room.is_below(SHORT_PERCENT));
+            let may_copy = room.needs_copying()
+                || (drive.refill.is_none() && room.is_below(SHORT_PERCENT))
+                || drive.used_bytes(files) - drive.vacant_bytes(files) > drive.known.capacity_bytes;
             let is_due = drive.is_leaving || ((may_refill || may_copy) && !drive.known.is_ahead);
             if emptying.lane.cursor.is_none() && is_due && drive.is_settled() {
-                emptying.choose(drive, may_refill, may_copy || drive.is_leaving, cx);
+                let may_take = |id| may_copy || drive.is_leaving || drive.can_refill(id, files);
+                match emptying.deadest(drive, may_take, cx) {
+                    Some(id) if may_refill && drive.can_refill(id, files) => drive.begin_refill(id),
+                    Some(id) => emptying.begin_copy(drive, id, cx),
+                    None => emptying.lane.rests_until = cx.now + settings.rest,
+                }
             }
             let task = ColdTask::Find(Finder::Drive(drive.known.number));
             emptying.lane.search(settings.step_bytes, task, cx);
@@ -254,7 +294,7 @@ impl Mover {
     }
 
     /// Returns whether it has offered blobs to a drive.
-    fn write(&mut self, origin: Origin, drives: &mut Drives, cx: &mut Context) -> bool {
+    fn write(&mut self, origin: Origin, awaits_refill: bool, drives: &mut Drives, cx: &mut Context) -> bool {
         let (settings, queue) = (&cx.settings.cold, &self.queues[origin as usize]);
         let Some(first_bytes) = queue.read.front().map(|(blob, _)| disk_bytes([blob])) else { return false };
         let is_searching = match origin {
@@ -266,7 +306,9 @@ impl Mover {
         }
         let (files, room) = (&cx.space.cold, drives.room(&cx.space.cold, settings));
         let room_bytes = |drive: &Account| match (origin, drive.free_bytes(files, settings)) {
-            _ if drive.refill_for(origin).is_some() => room.for_new_bytes(),
+            (Origin::Flash, _) if drive.refill.is_some() => room.for_new_bytes(),
+            // They add no live bytes.
+            _ if drive.refill_for(origin, first_bytes, cx).is_some() => u64::MAX,
             (_, free_bytes) if free_bytes < first_bytes => 0,
             // Each keeps enough to copy one of its own files, in case the others go away.
             (Origin::Flash, free_bytes) => {
@@ -275,7 +317,7 @@ impl Mover {
             (Origin::Drives, free_bytes) => free_bytes,
         };
         let mut fitting = drives.accounts.iter_mut().filter(|it| it.takes_blobs() && room_bytes(it) > 0).peekable();
-        if fitting.peek().is_none() {
+        if fitting.peek().is_none() && !awaits_refill {
             self.give_up(origin, cx.now + settings.rest);
             return false;
         }
@@ -283,16 +325,16 @@ impl Mover {
             let bytes = if origin == Origin::Flash { drive.live_bytes(files) } else { drive.used_bytes(files) };
             u128::from(bytes) * 1024 / u128::from(drive.known.capacity_bytes.max(1))
         };
-        let Some(drive) = fitting.filter(|it| it.can_write(origin, cx.now)).min_by_key(fullness) else { return false };
+        let Some(drive) = fitting.filter(|it| it.can_write(origin, first_bytes, cx)).min_by_key(fullness) else {
+            return false;
+        };
         let most_bytes = room_bytes(drive).min(settings.step_bytes / 4 * 5).max(first_bytes);
         let (queue, mut bytes) = (&mut self.queues[origin as usize], 0);
         let next = || {
             let next = queue.read.pop_front_if(|(blob, _)| bytes + disk_bytes([&*blob]) <= most_bytes);
             next.inspect(|(blob, _)| bytes += disk_bytes([blob]))
         };
-        let mut blobs = Vec::from_iter(std::iter::from_fn(next));
-        blobs.sort_by(|(a, _), (b, _)| a.key.cmp(&b.key));
-        let left = drive.write(origin, blobs, cx);
+        let left = drive.write(origin, std::iter::from_fn(next).collect(), cx);
         queue.read_bytes -= bytes - disk_bytes(left.iter().map(|(blob, _)| blob));
         left.into_iter().rev().for_each(|blob| queue.read.push_front(blob));
         true
@@ -327,30 +369,24 @@ impl Mover {
 }
 
 impl Emptying {
-    /// The deadest file: to be refilled if it can be and that is allowed, and else to be copied.
-    fn choose(&mut self, drive: &mut Account, may_refill: bool, may_copy: bool, cx: &Context) {
+    fn deadest(&mut self, drive: &Account, may_take: impl Fn(SegmentId) -> bool, cx: &Context) -> Option<SegmentId> {
         self.left_alone.retain(|_, until| *until > cx.now);
         let files = cx.space.cold.on(drive.known.number).into_iter().flat_map(|files| files.iter());
         let dead_bytes = |file: &Segment| file.backed.saturating_sub(file.live + file.busy);
         let is_worth_it = |file: &Segment| drive.is_leaving || dead_bytes(file) >= file.backed / LEAST_DEAD_PARTS;
         let is_at_rest = |id| !self.left_alone.contains_key(&id) && !drive.is_writing_to(id);
-        let files = files.filter(|&(id, file)| can_leave(file) && is_worth_it(file) && is_at_rest(id));
-        let files = files.filter(|&(id, _)| may_copy || drive.can_refill(id, &cx.space.cold));
+        let files = files.filter(|&(id, file)| can_leave(file) && is_worth_it(file) && is_at_rest(id) && may_take(id));
         let deadest = files.max_by_key(|(_, file)| (u64::from(dead_bytes(file)) << 16) / u64::from(file.backed.max(1)));
-        let Some((id, _)) = deadest else {
-            self.lane.rests_until = cx.now + cx.settings.cold.rest;
-            return;
-        };
+        deadest.map(|(id, _)| id)
+    }
+
+    fn begin_copy(&mut self, drive: &mut Account, id: SegmentId, cx: &Context) {
         drive.close(id);
-        if may_refill && drive.can_refill(id, &cx.space.cold) {
-            drive.refill = Some(Refill::new(id));
-        } else {
-            self.left_alone.insert(id, cx.now + cx.settings.cold.rest * RESTS_AFTER_A_WALK);
-            let may_be_ruined = !drive.is_leaving && cx.space.cold.get(id).is_some_and(|file| file.is_sealed);
-            let tenants = Tenants::new(cx.index, id, false).with_those_listed_for_repair(may_be_ruined);
-            self.lane.cursor = Some(Cursor::File(tenants));
-            self.listings = drive.listings;
-        }
+        self.left_alone.insert(id, cx.now + cx.settings.cold.rest * RESTS_AFTER_A_WALK);
+        let may_be_ruined = !drive.is_leaving && cx.space.cold.get(id).is_some_and(|file| file.is_sealed);
+        let tenants = Tenants::new(cx.index, id, false).with_those_listed_for_repair(may_be_ruined);
+        self.lane.cursor = Some(Cursor::File(tenants));
+        self.listings = drive.listings;
     }
 }
 

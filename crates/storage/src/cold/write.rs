@@ -2,12 +2,13 @@
 
 use super::{Context, Origin, account::Account, refill::Refill};
 use crate::{
+    cleanup::search::disk_bytes,
     disk::{Done, DriveJob, FileId, Job, SegmentId},
     jobs::{ColdTask, Task},
     model::{BLOCK, Extent, Extents, Located, Place, Site, padded, total_bytes},
     space::runs,
 };
-use oncekv_types::{Moment, Value};
+use oncekv_types::Value;
 use smallvec::smallvec;
 
 pub(super) struct Write {
@@ -28,23 +29,30 @@ type Written = (Located, Option<Place>);
 const MOST_FILE_BYTES: u32 = 3 << 29;
 
 impl Account {
-    pub fn can_write(&self, origin: Origin, now: Moment) -> bool {
-        let has_place = match self.refill_for(origin) {
+    pub fn can_write(&self, origin: Origin, first_bytes: u64, cx: &Context) -> bool {
+        let has_place = match self.refill_for(origin, first_bytes, cx) {
             Some(refill) => refill.is_surveyed(),
             None => self.saved.as_ref().is_some_and(|saved| self.known.next_file < saved.next_file),
         };
-        self.takes_blobs() && has_place && self.write.is_none() && !self.needs_listing && now >= self.rests_until
+        self.takes_blobs() && has_place && self.write.is_none() && !self.needs_listing && cx.now >= self.rests_until
     }
 
-    /// Survivors are copied only to make free space, so they are always appended.
-    pub fn refill_for(&self, origin: Origin) -> Option<&Refill> {
-        self.refill.as_ref().filter(|_| origin == Origin::Flash)
+    /// Survivors are appended, unless not even the first of them fits: freeing space must not need free space.
+    pub fn refill_for(&self, origin: Origin, first_bytes: u64, cx: &Context) -> Option<&Refill> {
+        let is_full = || self.free_bytes(&cx.space.cold, &cx.settings.cold) < first_bytes;
+        self.refill.as_ref().filter(|_| origin == Origin::Flash || is_full())
     }
 
     /// [`Account::can_write`] must hold. Returns the blobs that it has no place for.
-    pub fn write(&mut self, origin: Origin, blobs: Vec<(Located, Value)>, cx: &mut Context) -> Vec<(Located, Value)> {
+    pub fn write(
+        &mut self,
+        origin: Origin,
+        mut blobs: Vec<(Located, Value)>,
+        cx: &mut Context,
+    ) -> Vec<(Located, Value)> {
+        let is_refill = self.refill_for(origin, disk_bytes([&blobs[0].0]), cx).is_some();
+        blobs.sort_by(|(a, _), (b, _)| a.key.cmp(&b.key));
         let sizes = Vec::from_iter(blobs.iter().map(|(_, value)| value.size_bytes() as u32));
-        let is_refill = self.refill_for(origin).is_some();
         let places = if is_refill { self.place_in_holes(&sizes, cx) } else { self.place_at_end(origin, &sizes, cx) };
         let (mut placed, mut left) = (Vec::new(), Vec::new());
         for (blob, place) in blobs.into_iter().zip(places) {

@@ -146,6 +146,11 @@ impl Garbage {
             || self.pins.memory_bytes() > settings.snapshot_bytes / 4 * 3
     }
 
+    /// How much more may die under the pins, before one has to give way.
+    pub fn bearable_bytes(&self) -> u64 {
+        self.pins.newest().map_or(u64::MAX, |_| self.most_pinned_bytes.saturating_sub(self.pins.held_bytes()))
+    }
+
     pub fn pins_cost_memory(&self, settings: &Settings) -> bool {
         self.pins.memory_bytes() > settings.snapshot_bytes / 16
     }

@@ -43,9 +43,9 @@ impl Store {
         self.cold.drives.away_bytes(&self.space.cold)
     }
 
-    /// Whether a drive is away or lost, and so the node has less room than it should.
+    /// Whether a drive is away or lost, or can't use its dead space, and so the node has less room than it should.
     pub fn lacks_drive(&self) -> bool {
-        self.cold.drives.lack_one(self.now)
+        self.cold.drives.lack_one(self.now) || self.is_barred_from_dead_space()
     }
 
     /// Whether one is about to be up, for all that is known.
@@ -120,11 +120,13 @@ impl Store {
         drives.usable_bytes(&self.settings.cold).saturating_sub(drives.live_bytes(&self.space.cold))
     }
 
-    /// The same, without the drives that are away.
+    /// The part of that which the mover may use now.
     pub(super) fn reachable_spare_bytes(&self) -> u64 {
-        match self.cold.drives.are_starting(self.now) {
-            true => self.drive_spare_bytes(),
-            false => self.cold.drives.room(&self.space.cold, &self.settings.cold).spare_bytes.max(0) as u64,
+        let room = self.cold.drives.room(&self.space.cold, &self.settings.cold);
+        match () {
+            () if self.cold.drives.are_starting(self.now) => self.drive_spare_bytes(),
+            () if self.is_barred_from_dead_space() => room.appendable_bytes(),
+            () => room.spare_bytes.max(0) as u64,
         }
     }
 
@@ -178,12 +180,18 @@ impl Store {
         }
         self.reads.splits.mounts = self.cold.drives.mounts();
         // Pins give way before they can cost a put its space.
-        if self.waiters.has_waited_long(self.now, &self.settings)
-            && !self.is_moving_to_drives()
-            && self.needs_drives_room()
-        {
+        if self.waits_for_drives_in_vain() && self.needs_drives_room() {
             self.garbage.break_pin_on_drives();
         }
+    }
+
+    fn waits_for_drives_in_vain(&self) -> bool {
+        self.waiters.has_waited_long(self.now, &self.settings) && !self.is_moving_to_drives()
+    }
+
+    /// Whether the flash needs the drives' dead space, and the mover may not use that, or can't.
+    fn is_barred_from_dead_space(&self) -> bool {
+        self.needs_drives_room() && (self.removal(false) < Removal::All || self.waits_for_drives_in_vain())
     }
 
     /// Whether the flash is full, and the drives have no free space for its blobs.
@@ -197,9 +205,9 @@ impl Store {
             () if !self.is_tidy || self.is_mending() || self.keeps_unlisted() || !self.loss.is_empty() => {
                 Removal::Nothing
             }
-            () if self.lost_batches => Removal::Emptied,
-            () if self.needs_drives_room() => Removal::All,
-            () if self.lacks_values() => Removal::Emptied,
+            // To close its gaps takes room. But the flash that it has lost may be what a range is waiting for.
+            () if self.needs_drives_room() && (!self.lost_batches || drives.policy.is_covered) => Removal::All,
+            () if self.lost_batches || self.lacks_values() => Removal::Emptied,
             () if is_purging || drives.are_full_but_for_those_ahead(files, settings) => Removal::All,
             () if drives.room(files, settings).is_short() => Removal::Unknown,
             () => Removal::Emptied,

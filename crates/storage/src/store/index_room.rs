@@ -235,6 +235,16 @@ impl Store {
         !self.checkpoints.has_failed() && self.cleanup.squeeze.allows_step(figures, rows as u64 * STEP_ROW_BYTES)
     }
 
+    /// For a step of a copy, which writes so many rows at once, with so many bytes of keys and attributes.
+    /// With [`Room::Never`] it may go on, but only with changes that take no more room for good.
+    pub fn room_for_step(&mut self, rows: usize, bytes: usize) -> Room {
+        let (figures, room) = (self.index_figures(), self.room_in_index());
+        // The files that are being made may have taken the room already.
+        let is_unsure = room == Room::Soon || (room == Room::Now && figures.is_short_with(-figures.growing_bytes));
+        let rows = rows.max(bytes.div_ceil(STEP_ROW_BYTES as usize));
+        if is_unsure || self.is_behind() || !self.allows_step(rows) { Room::Soon } else { room }
+    }
+
     /// Whether a short index takes a row that will expire. It takes a few, so that no kind of delete stops altogether.
     pub fn allows_trickle(&mut self, bytes: u64) -> bool {
         let figures = self.index_figures();

@@ -560,6 +560,7 @@ impl Store {
                 demand,
                 dying_bytes,
                 pinned_bytes: self.garbage.pinned_bytes(),
+                bearable_bytes: self.garbage.bearable_bytes(),
                 saved_bytes_total,
                 index_awaits_merge,
                 is_repointing: !self.rewrites.copied.is_empty(),

@@ -43,7 +43,8 @@ impl Node {
             rng: StdRng::seed_from_u64(1),
             aged_keys: AGED_KEYS,
         };
-        node.rig.policy = DrivePolicy { is_allowed: true, has_peers: true, lost_after: Some(LOST_AFTER) };
+        node.rig.policy =
+            DrivePolicy { is_allowed: true, has_peers: true, is_covered: false, lost_after: Some(LOST_AFTER) };
         for (id, &path) in (1..).zip(paths) {
             node.bays(|bays| (bays.listed.insert(path.into()), bays.mount(path, Platter::blank(id, drive_bytes))));
         }
@@ -269,6 +270,20 @@ fn overwrites_of_drives_that_are_three_quarters_full_copy_little() {
         let put_bytes = node.overwrite(AGED_KEYS);
         let percent = (node.bays(|bays| bays.written_bytes) - before) * 100 / put_bytes;
         assert!(percent < most_percent, "{percent}% were written");
+        node.rig.assert_all_readable();
+    }
+}
+
+#[test]
+fn a_drive_with_no_free_space_frees_some_and_comes_within_a_lowered_capacity() {
+    for paths in [&PATHS[..1], &PATHS[..2]] {
+        let mut node = Node { aged_keys: 800, ..Node::with_drives(paths, 3 * DRIVE_BYTES) }.age(true);
+        node.overwrite(1200);
+        node.bays(|bays| bays.at("/a").capacity_bytes = 3 * DRIVE_BYTES / 2 * 3 / 2 / paths.len() as u64);
+        node.rig.delays_drive_jobs = true;
+        node.overwrite(400);
+        node.wait(30);
+        assert!(node.drives().iter().all(|drive| drive.used_bytes < drive.capacity_bytes), "{:?}", node.drives());
         node.rig.assert_all_readable();
     }
 }
@@ -645,6 +660,25 @@ fn a_flash_that_is_known_to_be_old_refuses_puts_rather_than_take_that_room() {
     assert!((400..1200).any(|number| !node.try_put(number, VALUE_BYTES)));
     node.swap_flash(current);
     assert_eq!((node.blobs().len(), node.unreadable()), (1200, 0));
+}
+
+#[test]
+fn an_old_flash_counts_the_room_of_later_files_only_once_its_ranges_are_served_without_it() {
+    let mut node = Node::loaded();
+    node.rig.checkpoint();
+    let old = node.rig.disk.image().clone();
+    node.put(400..1200);
+    node.rig.checkpoint();
+    node.swap_flash(old);
+    node.rig.store.note_lost_batches();
+    let refused = (400..1200).find(|&number| !node.try_put(number, VALUE_BYTES)).unwrap();
+    node.wait(1);
+    let store = &mut node.rig.store;
+    assert!(store.lacks_drive() && store.spare_bytes() < MIB && store.room(4 * MIB) == Room::Never, "{store:?}");
+    node.rig.policy.is_covered = true;
+    node.wait(2);
+    node.put(refused..1200);
+    assert!(!node.rig.store.lacks_drive());
 }
 
 #[test]

@@ -157,3 +157,22 @@ fn the_index_hears_that_it_is_cramped_while_puts_still_have_room() {
         assert_eq!(rig.disk.image().is_index_cramped, !is_copied);
     }
 }
+
+/// Seed 9512185: a refill's rows and its sorted file were given the same room.
+#[test]
+fn a_copy_adds_no_rows_in_the_room_of_a_file_that_is_being_made() {
+    let mut rig = Rig::new(Settings::new(CAPACITY_BYTES));
+    rig.disk.image().index_bytes = Some(0);
+    (0..).take_while(|&number| rig.store.spare_bytes() > 8 * MIB && rig.put([number], 100_000)).count();
+    rig.checkpoint();
+    assert_eq!(rig.store.room(rig.store.spare_bytes()), Room::Soon);
+    for step in 0..200_u32 {
+        rig.begin_tick();
+        if rig.store.room_for_step(1, 64_000) == Room::Now {
+            rig.store.put_row(NodeTable::Receipts, &step.to_be_bytes(), &"n".repeat(64_000));
+        }
+    }
+    rig.checkpoint();
+    let (used_bytes, reserve_bytes) = (rig.store.metrics().used_bytes, rig.settings.index_reserve_bytes);
+    assert!(used_bytes + reserve_bytes / 4 < CAPACITY_BYTES, "it takes {used_bytes} bytes");
+}

@@ -108,3 +108,18 @@ fn overwrites_after_a_mass_delete_make_cleanup_move_next_to_nothing() {
     assert!(percentages.iter().all(|&moved| moved < 2), "{percentages:?}");
     assert!(rig.store.metrics().used_bytes < used_bytes / 10 * 9, "the space was taken again");
 }
+
+/// Seed 9508660: sorting ended each snapshot of `verify`.
+#[test]
+fn sorting_waits_for_a_snapshot_that_could_not_bear_a_step() {
+    let mut rig = Rig::new(Settings::new(32 * MIB));
+    let numbers = (0..).map(|number| number * 7919 % 10_007);
+    let count = numbers.take_while(|&number| rig.store.spare_bytes() > MIB / 2 && rig.put([number], 20_000)).count();
+    let (pin, _) = rig.store.pin(Span::all());
+    (0..300).for_each(|_| rig.tick());
+    assert!(count > 500 && rig.store.is_pinned(pin));
+    let rewritten_bytes = rig.store.metrics().rewritten_bytes_total;
+    rig.store.unpin(pin);
+    (0..300).for_each(|_| rig.tick());
+    assert!(rig.store.metrics().rewritten_bytes_total > rewritten_bytes);
+}

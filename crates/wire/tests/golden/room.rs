@@ -36,6 +36,13 @@ fn drives() {
 }
 
 #[test]
+fn room_that_leaves_entries_out() {
+    let mut golden = Golden::default();
+    golden.record(Vitals { lacks_entries: Some(true), ..Vitals::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn checked_bases() {
     let mut golden = Golden::default();
     golden.record(oncekv_wire::Op::CheckBases(key(), vec![UNIQUE]));

@@ -34,7 +34,10 @@ impl Unreported {
     /// it still lacks. So no entry counts twice, and overwrites count for nothing, however long it lags.
     pub fn on_room(&mut self, spare_bytes: u64, level: Option<i64>, lags: bool) {
         if !lags {
-            self.caught_up = level.map(|level| (spare_bytes, level));
+            // It hears that it lags only with the next heartbeat, so it may lack what has come since its report before.
+            let earlier = self.periods[1].map(|period| period.level);
+            (self.caught_up, self.lacking_bytes) = (level.max(earlier).map(|level| (spare_bytes, level)), 0);
+            return;
         }
         let final_bytes = self.caught_up.zip(level).map(|((bytes, then), now)| bytes.saturating_add_signed(now - then));
         self.lacking_bytes = final_bytes.map_or(0, |bytes| spare_bytes.saturating_sub(bytes));

@@ -674,3 +674,40 @@ fn no_moved_value_comes_back_if_the_survivor_has_caught_up_and_is_killed_soon_af
         assert_eq!((named.len(), saved.len()), (0, 0), "{named:?}");
     });
 }
+
+/// A page has five records. One old name has more, and the one that counts is its last.
+#[test]
+fn a_copy_holds_only_a_page_of_the_moves_that_it_has_missed() {
+    tell_on_ranges(3, false, |cluster| {
+        let names = Vec::from_iter((10..30).map(|it| [format!("front-00/{it}"), format!("front-z/{it}")]));
+        names.iter().for_each(|[old, _]| _ = version(cluster.put(0, old, 100)));
+        let values = Vec::from_iter(names.iter().map(|[old, _]| value_of(cluster, old)));
+        let [leader, other, behind] = members(cluster, "front-z");
+        cluster.sleep(secs(1));
+        cluster.kill(behind);
+        cluster.sleep(secs(3));
+        names.iter().for_each(|[old, new]| rename(cluster, old, new));
+        for number in 0..8 {
+            version(cluster.put(leader, &names[7][0], 100));
+            rename(cluster, &names[7][0], &format!("front-z/0{number}"));
+        }
+        cluster.sleep(secs(5));
+        cluster.hold_back(behind, &[key("front-z")]);
+        let mut held_back = cluster.script.censor.take().unwrap();
+        let lists_all = std::rc::Rc::new(std::cell::Cell::new(false));
+        let may_end = lists_all.clone();
+        cluster.script.censor = Some(Box::new(move |sender, receiver, message| {
+            let is_late_page = matches!(message, Message::Call { op: Op::ListRows { from, .. }, .. } if from.windows(4).any(|it| it == b"00/2"));
+            (is_late_page && !may_end.get()) || held_back(sender, receiver, message)
+        }));
+        cluster.start(behind);
+        cluster.sleep(secs(10));
+        let retained = cluster.retained(behind);
+        assert!((5..20).contains(&retained), "{retained} values are retained");
+        lists_all.set(true);
+        cluster.sleep(secs(20));
+        assert_eq!(cluster.retained(behind), 20);
+        lose(cluster, [leader, other]);
+        assert_eq!(Vec::from_iter(names.iter().map(|[_, new]| value_of(cluster, new))), values);
+    });
+}

@@ -103,10 +103,18 @@ fn a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold() {
     });
 }
 
-/// An open bug: see `journal/bugs/node-s-room-is-spent-twice-as-it-begins-to-lag.md`.
 #[test]
-#[should_panic(expected = "not caught up")]
 fn a_nearly_full_node_that_begins_to_lag_is_sent_no_more_than_it_can_hold() {
+    put_beside_a_small_node_that_lags(1);
+}
+
+/// Seeds 9510573 and 9517674.
+#[test]
+fn a_new_leader_sends_a_nearly_full_node_that_lags_no_more_than_it_can_hold() {
+    put_beside_a_small_node_that_lags(2);
+}
+
+fn put_beside_a_small_node_that_lags(later_leader: usize) {
     let mut shape = Shape { sizes: vec![1, 4, 4], ..Shape::tiny() };
     (shape.settings.storage.capacity_bytes, shape.settings.range_max_bytes) = (8 << 20, 1 << 30);
     (shape.settings.suspend_after, shape.settings.repair_after) = (secs(50), secs(3600));
@@ -123,6 +131,9 @@ fn a_nearly_full_node_that_begins_to_lag_is_sent_no_more_than_it_can_hold() {
         }));
         put_until_refused(cluster, "b");
         cluster.sleep(secs(3));
+        if later_leader != 1 {
+            crate::elect(cluster, "other", later_leader);
+        }
         put_until_refused(cluster, "c");
         (cluster.script.censor, cluster.script.orders) = (None, None);
         cluster.eventually("not caught up", oncekv_sim::Cluster::verify);

@@ -627,3 +627,65 @@ fn a_batch_whose_room_has_gone_with_a_restart_still_unlocks_its_keys() {
         (0..ROWS / 2).for_each(|it| _ = cluster.insist(Request::Write(Cluster::write_of(&name("b", it), None))));
     });
 }
+
+/// Seed 9509609.
+#[test]
+fn a_full_node_catches_up_on_moves_that_replace_long_rows_with_markers() {
+    let mut shape = shape();
+    shape.settings.retained_log_bytes = 0;
+    tell(shape, |cluster| {
+        put_long_rows(cluster);
+        cluster.keep_versions(&[("front-", Keep { is_suspended: true, ..Keep::default() })]);
+        let [.., away] = crate::members(cluster, "front-");
+        let stored = fill_disks(cluster);
+        cluster.sleep(secs(5));
+        cluster.kill(away);
+        cluster.sleep(secs(5));
+        for number in 0..ROWS {
+            cluster.insist(transfers(Action::Move, "a", "b", number..number + 1));
+        }
+        cluster.start(away);
+        cluster.eventually("not caught up", Cluster::verify);
+        assert_deletes_make_room(cluster, stored);
+    });
+}
+
+#[test]
+fn puts_take_none_of_the_room_of_batches_that_wait_through_a_restart() {
+    use crate::reshaping::{order, prepare, range_of};
+    const COPIES: usize = 160;
+    let mut shape = shape();
+    shape.settings.storage.capacity_bytes = 16 << 20;
+    tell(shape, |cluster| {
+        put_long_rows(cluster);
+        let whole = prepare(cluster);
+        // They put the middle beyond the keys that are copied.
+        (0..60).for_each(|number| put_long_row(cluster, &name("b", number), 9000));
+        let halve = oncekv_service::Order::Halve { range: whole.id, generation: whole.generation };
+        order(cluster, halve, |cluster| range_of(cluster, "front-z").id != whole.id);
+        cluster.wait_until_healthy();
+        assert_eq!(range_of(cluster, &name("a", COPIES)).id, whole.id);
+        let [leader, other, last] = crate::members(cluster, &name("0", 0));
+        crate::elect(cluster, "front-z", other);
+        cluster.script.censor = Some(Box::new(|_, _, message| {
+            matches!(message, Message::Call { op: Op::Resolve { .. } | Op::Ruling { .. }, .. })
+        }));
+        for first in (0..COPIES).step_by(8) {
+            let copy = |it| Operation::new(key(&name("0", it)), Action::Copy(Source::new(key(&name("a", it)))));
+            let home = cluster.batched(Cluster::write_of(&name("z", first), None));
+            cluster.sleep(secs(1));
+            applied(cluster.call(other, batch((first..first + 8).map(copy).chain([home]).collect())));
+        }
+        cluster.kill(last);
+        cluster.start(last);
+        // The others' promises lapse meanwhile.
+        cluster.sleep(secs(35));
+        let stored = (0..).take_while(|&number| cluster.put(other, &name("x", number), 30_000).is_ok()).count();
+        cluster.script.censor = None;
+        for name in (0..COPIES).map(|it| name("0", it)) {
+            cluster.eventually("still locked", |cluster| cluster.get(leader, &name).map_err(|error| error.to_string()));
+        }
+        (0..stored).for_each(|number| _ = cluster.insist(Request::Write(Cluster::write_of(&name("x", number), None))));
+        cluster.script.orders = None;
+    });
+}
