@@ -112,7 +112,7 @@ impl Cluster {
             self.meddling_until = self.now;
             self.eventually("not healthy", |cluster| {
                 let status = cluster.status(successor).ok_or("placement can't be reached")?;
-                (status.health == Health::Healthy).then_some(()).ok_or(format!("it is {:?}", status.health))
+                cluster.is_healthy(&status).then_some(()).ok_or(format!("it is {:?}", status.health))
             });
             replaced.push((successor, predecessor));
         }
