@@ -10,4 +10,4 @@
 
 **Test.** `a_deleted_object_with_a_folder_s_name_goes_though_the_source_still_answers_for_the_folder`.
 
-**Open.** In a versioned bucket, a destroyed object `a` that has made way for `a/b` still keeps the bucket locked. The command says so.
+**Second fix.** In a versioned bucket, SeaweedFS 4.18 also answers for the folder `a/` under the name `a`, with no bytes and an empty ETag. That counts for no object if it answers for `a/` too. The test is `a_destroyed_object_goes_though_the_source_answers_for_the_folder_that_has_its_name_now`.

@@ -196,12 +196,12 @@ pub async fn ask_for(source: &Arc<Source>, has_versions: bool, name: &str) -> Re
     if let Some(versions) = page.remove(name) {
         return Ok(versions);
     }
-    // SeaweedFS answers so for any folder, though it is no object.
-    let is_folder = |head: HeaderMap| name.ends_with('/') && ["", "0"].contains(&header(&head, "content-length"));
-    ensure!(
-        persist(|| head(source, name)).await?.is_none_or(is_folder),
-        LeftOut::new("the source has it, but doesn't list its versions")
-    );
+    let Some(found) = persist(|| head(source, name)).await? else { return Ok(Vec::new()) };
+    // SeaweedFS answers so for any folder, though it is no object. With versioning it needs no slash for that.
+    let folder = format!("{name}/");
+    let is_folder = ["", "0"].contains(&header(&found, "content-length"))
+        && (name.ends_with('/') || (etag(&found).is_empty() && persist(|| head(source, &folder)).await?.is_some()));
+    ensure!(is_folder, LeftOut::new("the source has it, but doesn't list its versions"));
     Ok(Vec::new())
 }
 

@@ -85,6 +85,21 @@ fn a_deleted_object_with_a_folder_s_name_goes_though_the_source_still_answers_fo
 }
 
 #[test]
+fn a_destroyed_object_goes_though_the_source_answers_for_the_folder_that_has_its_name_now() {
+    let (source, target, relay) = relayed();
+    put(&source, "a", "1");
+    import(&target, &relay.url, "--standby").text();
+    delete(&source, "a");
+    put(&source, "a/b", "1");
+    let folder = |_| "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\netag: \"\"\r\n\r\n".into();
+    edit(&relay, |line| line.starts_with("HEAD /docs/a "), folder);
+    import(&target, &relay.url, "--overwrite").fails_with("the source has it, but");
+    edit(&relay, |line| line.starts_with("HEAD /docs/a ") || line.starts_with("HEAD /docs/a/ "), folder);
+    import(&target, &relay.url, "--overwrite").text();
+    assert_eq!(shown(&target), shown(&source));
+}
+
+#[test]
 fn a_page_that_has_an_error_or_no_end_is_asked_for_again() {
     let breaks: [fn(String) -> String; 2] = [
         |text| without(without_b(text), "<IsTruncated>", "</IsTruncated>"),
