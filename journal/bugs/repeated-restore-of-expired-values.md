@@ -10,7 +10,7 @@
 
 **Wrong guess.** That `every` had a part in it.
 
-**Not done.** A value over 16 MiB that goes at that moment still fails the command, which can be run again.
+At first that left out values over 16 MiB, which can be read only once. But none of such a value has been read by then, so it is put too.
 
 **Tests.** `a_value_that_has_expired_since_it_was_restored_gets_no_second_marker` and `a_value_that_goes_just_before_it_is_compared_is_restored`.
 

@@ -110,7 +110,12 @@ impl Put {
         if self.existing != Existing::Overwrite
             && let Some(record) = wait(look_up(&self.client, &self.saved.key))?
         {
-            return wait(self.download_if_alike(&record, size))?.map_or(Ok(false), |found| has_bytes(found, source));
+            match wait(self.download_if_alike(&record, size))? {
+                Some(found) => return has_bytes(found, source),
+                None if wait(look_up(&self.client, &self.saved.key))?.is_some() => return Ok(false),
+                // It has just expired.
+                None => {}
+            }
         }
         let options = |put| match self.existing {
             Existing::Overwrite => self.keeping_all(put, &list).exactly_once(),
@@ -123,7 +128,9 @@ impl Put {
             &mut Read::chain(&list[..], source),
             options,
         )? {
-            Err(Error::ConditionFailed { current: None }) => bail!("its old value went meanwhile; run it again"),
+            Err(Error::ConditionFailed { current: None }) => {
+                bail!(oncekv_copy::Error::Passing("its old value went meanwhile".into()))
+            }
             Err(Error::ConditionFailed { .. }) => Ok(false),
             answer => Ok(answer.map(|_| true)?),
         }

@@ -102,16 +102,18 @@ fn a_restore_leaves_a_version_in_its_history_though_a_client_has_it_kept_just_be
 
 #[test]
 fn a_value_that_goes_just_before_it_is_compared_is_restored() {
-    let (relay, cluster) = Relay::with_cluster();
-    put(&cluster, "a", "1");
-    let (node, archive) = (cluster.node(1), back_up(&cluster, "1.tar"));
-    put(&cluster, "a", "1");
-    at_each(&relay, "GET /v1/kv/a", move |_| {
-        node.send("DELETE", &kv("a"), &[], b"");
-        Verdict::Pass
-    });
-    cluster.run(&format!("restore {archive}")).text();
-    assert_eq!(node.get(&kv("a")).text(), "1");
+    for value in ["1".into(), "1".repeat(oncekv_types::MAX_VALUE_BYTES + 1)] {
+        let (relay, cluster) = Relay::with_cluster();
+        cluster.node(1).put("a", &value);
+        let (node, archive) = (cluster.node(1), back_up(&cluster, "1.tar"));
+        node.put("a", &value);
+        at_each(&relay, "GET /v1/kv/a", move |_| {
+            node.send("DELETE", &kv("a"), &[], b"");
+            Verdict::Pass
+        });
+        cluster.run(&format!("restore {archive}")).text();
+        assert!(node.get(&kv("a")).text() == value);
+    }
 }
 
 #[test]
