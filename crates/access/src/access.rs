@@ -348,6 +348,11 @@ impl Access {
         Ok(self.keys.release(&*caller.guard(&self.service), |_| true).await?)
     }
 
+    /// How many are held since `recover`, as this node last heard.
+    pub fn held_keys(&self) -> usize {
+        self.keys.cached_names(|record| record.info.held).len()
+    }
+
     /// For the key that has just recovered the system range. It was checked against a table that `recover` had not set back.
     pub async fn release_own_key(&self, caller: &Grant) {
         let release = async {

@@ -15,6 +15,16 @@ pub trait Exported: Send + Sync {
     /// Adds none unless all are valid, and the result is within the registry's limits.
     fn import<'a>(&'a self, through: Arc<dyn Service>, records: &'a RawValue)
     -> BoxFuture<'a, Result<(), AccessError>>;
+    /// Gives the record of this name what the one among `records` grants. It fails unless it grants what the `old` one does.
+    fn replace_grants<'a>(
+        &'a self,
+        through: Arc<dyn Service>,
+        name: &'a str,
+        old: &'a RawValue,
+        records: &'a RawValue,
+    ) -> BoxFuture<'a, Result<(), AccessError>>;
+    /// How many records are held, as this node last heard.
+    fn held(&self) -> usize;
     /// Ends the hold that `recover` has put on what the records grant.
     fn release(&self, through: Arc<dyn Service>) -> BoxFuture<'_, Result<(), AccessError>>;
     /// For a copy: replaces all the records within its prefix. One in which the prefix lies is only added, if the caller covers it.

@@ -118,7 +118,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     }
 
     /// The names of such records, from the copy.
-    pub(crate) fn cached_names(&self, is_wanted: impl Fn(&T) -> bool) -> Vec<String> {
+    pub fn cached_names(&self, is_wanted: impl Fn(&T) -> bool) -> Vec<String> {
         let table = self.copy.latest();
         table.iter().flat_map(|it| &it.records).filter(|(_, it)| is_wanted(it)).map(|(name, _)| name.clone()).collect()
     }

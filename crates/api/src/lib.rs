@@ -282,6 +282,9 @@ pub struct RestoreRegistries {
     /// Add them also to a cluster that has had access keys, and so may have revoked these.
     #[serde(default)]
     pub add_access_keys: bool,
+    /// Format 8. The bucket of this name gets the policy and CORS rules that come with it, if it has those of this record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<(String, serde_json::Value)>,
 }
 
 /// The body of `GET` and `PUT /v1/last-restore`: what was last restored in full into a prefix.
@@ -331,6 +334,9 @@ pub struct LastRestore {
     /// As `rules`, for the ids of access keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub access_keys: Option<std::collections::BTreeSet<u64>>,
+    /// A digest of each of the backup's buckets, with its policy and CORS rules. Release 0.7.0 notes none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub buckets: Option<std::collections::BTreeSet<u64>>,
 }
 
 /// How many of each the cluster now has, of those in the backup.

@@ -75,6 +75,7 @@ pub struct Api {
     collections: pieces::Collections,
     /// Held while a copy's settings are in memory, parsed.
     parsing_settings: tokio::sync::Mutex<()>,
+    kept_values: copy::KeptValues,
 }
 
 /// A request whose sender is known.
@@ -126,6 +127,7 @@ impl Api {
             scan_keep_alives,
             collections: pieces::Collections::new(sweep_parts),
             parsing_settings: Default::default(),
+            kept_values: Default::default(),
         })
     }
 
@@ -357,6 +359,7 @@ impl Api {
         }
         status.unavailable = status.unavailable.iter().filter_map(|outage| outage.within(&allowed)).collect();
         let own = &call.grant.prefix;
+        status.held_grants = Some(self.access.held_keys() + self.buckets.held()).filter(|&count| count > 0);
         status.copies = self.access.known_copies();
         status.copies.retain(|prefix, _| prefix.starts_with(own) || own.starts_with(prefix));
         status.nodes.iter_mut().for_each(|node| node.drives = node.metrics.disk.drives().into());

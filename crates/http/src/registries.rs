@@ -36,6 +36,8 @@ struct RestoreRegistries<'a> {
     old_admin_key: Option<String>,
     #[serde(default)]
     add_access_keys: bool,
+    #[serde(borrow)]
+    replaces: Option<(String, &'a RawValue)>,
 }
 
 fn require_all_keys(call: &Call, role: Role) -> Result<(), Failure> {
@@ -82,12 +84,18 @@ impl Api {
             registries: Registries { buckets, access_keys, rules, .. },
             old_admin_key,
             add_access_keys,
+            replaces,
         } = serde_json::from_slice(&bytes).map_err(|_| Failure::bad("bad_body", "this is no request to restore"))?;
         let old_admin = old_admin_key.map(|token| token.parse::<Credentials>()).transpose();
         let old_admin = old_admin.map_err(|error| Failure::bad("bad_body", error))?;
         // Before the access keys are added, so that a refusal changes nothing.
         let count = self.buckets.check(&call.grant, buckets).await?;
         let mut restored = RegistriesRestored { buckets: count as u64, ..Default::default() };
+        if let Some((name, old)) = &replaces {
+            call.grant.require(Role::Owner)?;
+            let through = self.access.unless_in_copy(call.service.clone(), &format!("{name}/"));
+            self.buckets.replace_grants(through, name, old, buckets).await?;
+        }
         let rules = rules.map(parse_rules).transpose()?;
         if let Some(rules) = &rules {
             call.grant.require(Role::Admin)?;

@@ -77,6 +77,10 @@ pub struct ClusterStatus {
     #[serde(skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     #[cbor(skip)]
     pub mirrors: std::collections::BTreeMap<String, MirrorStatus>,
+    /// How many access keys, and buckets' policies or CORS rules, are held since `recover`. The front end adds it, unless none is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[cbor(skip)]
+    pub held_grants: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,9 +4,9 @@
 //! has given it up. So whatever fails, the prefix is one backup or the other, and nothing that a client wrote is lost unasked.
 
 use super::{
-    Job, Report,
+    Job, Report, buckets,
     losses::refuse_losses,
-    note::Restored,
+    note::{Note, Restored},
     rows::{self, Maker, persist},
     settings,
 };
@@ -44,7 +44,7 @@ pub struct Mark {
 }
 
 /// `None` if the keys must go among others. `copy_of` is the prefix's source, if it is locked.
-pub fn restore(job: &Job, copy_of: Option<&str>) -> Result<Option<Report>> {
+pub fn restore(job: &Job, copy_of: Option<&str>, note: Option<&Note>) -> Result<Option<Report>> {
     let Some(site) = &job.site else { return Ok(None) };
     let before = persist(|| site.standing())?;
     if !may_begin(job, &before, copy_of).context("nothing was restored")? {
@@ -62,7 +62,9 @@ pub fn restore(job: &Job, copy_of: Option<&str>) -> Result<Option<Report>> {
     let may_go_on =
         if has_written || !job.options.standby { may_follow(job, &standing, Some(&feed)) } else { Ok(true) };
     let filled = match may_go_on {
-        Ok(true) => fill(job, site, &mut feed, continued(job, &standing), follows_rules, &mut registries).map(Some),
+        Ok(true) => {
+            fill(job, site, &mut feed, (continued(job, &standing), note), follows_rules, &mut registries).map(Some)
+        }
         Ok(false) => Ok(None),
         Err(refusal) if !was_standby => return persist(|| feed.promote()).and(Err(refusal)),
         Err(refusal) => Err(refusal),
@@ -141,7 +143,7 @@ fn fill(
     job: &Job,
     site: &Site<Http>,
     feed: &mut Feed<Http>,
-    earlier: Option<Mark>,
+    (earlier, note): (Option<Mark>, Option<&Note>),
     follows_rules: bool,
     registries: &mut RegistriesRestored,
 ) -> Result<Report> {
@@ -153,7 +155,12 @@ fn fill(
     if saved.is_some() && (job.options.standby || are_restored) {
         present.buckets.clear();
     }
-    settings::compare_buckets(job, Some(&present.buckets)).context("no value was restored")?;
+    let may_guess = earlier.as_ref().is_some_and(|mark| mark.buckets.is_none());
+    // Its own rules would be written back without their times.
+    let note = note.filter(|_| saved.is_some() || !present.lacks_unconfirmed);
+    let following = buckets::following(job, note, &present.buckets, may_guess);
+    buckets::adopt(&mut present.buckets, &following);
+    buckets::compare(job, &present.buckets).context("no value was restored")?;
     if let Some(saved) = saved {
         settings::replace(job, &mut present, saved, has_serials, earlier.is_none());
         (registries.rules, registries.buckets) = (present.rules.len() as u64, saved.buckets.len() as u64);
@@ -183,7 +190,8 @@ fn fill(
         }
         Err(_) => return report.context("the prefix is as it was"),
     };
-    let sealed = retrying_as("trying again", || Ok(wait(feed.seal(mark.clone(), saved.map(|_| &present)))?));
+    let settings = (saved.is_some() || !following.is_empty()).then_some(&present);
+    let sealed = retrying_as("trying again", || Ok(wait(feed.seal(mark.clone(), settings))?));
     report.and_then(|report| sealed.map(|()| report))
 }
 

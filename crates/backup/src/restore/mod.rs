@@ -6,6 +6,7 @@
 //! | Has other keys | Gives a key with no rows all of its own, and any other only a value. No two histories are merged | `among.rs` |
 
 mod among;
+mod buckets;
 mod copy;
 mod judge;
 mod losses;
@@ -137,7 +138,7 @@ impl Options {
     fn restore(&self, cluster: &Cluster) -> Result<()> {
         let (job, copy_of) = self.open(cluster).context("nothing was restored")?;
         let mut note = job.names.prefixes().map(|it| Note::read(job.client, it)).transpose()?;
-        let mut report = match copy::restore(&job, copy_of.as_deref())? {
+        let mut report = match copy::restore(&job, copy_of.as_deref(), note.as_ref())? {
             Some(report) => report,
             None => among::restore(&job, note.as_mut())?,
         };
@@ -146,13 +147,22 @@ impl Options {
         if let Some((ids, note)) = ids.zip(note.as_mut()) {
             job.omissions.add(Omission::Revocations, revoked::name_revoked(job.client, &ids, note, &job.chain)?);
         }
-        let is_whole = job.omissions.report(|omission| match omission {
+        let is_accepted = |omission| match omission {
             Omission::VersionsOfOtherKeys
             | Omission::UnreadableVersions
             | Omission::Rules
             | Omission::BucketSettings => self.keep_existing || self.partial,
             _ => self.partial,
-        });
+        };
+        let is_whole = job.omissions.report(is_accepted);
+        if job.registries().is_some()
+            && let Some(count) = wait(job.client.status()).ok().and_then(|status| status.held_grants)
+        {
+            warn(format_args!(
+                "{count} of the cluster's access keys and buckets grant nothing, as they are held since `recover`. Check \
+                 `oncekv key list` and the buckets' policies, and run `oncekv rule confirm`"
+            ));
+        }
         cluster.report(&report, format_args!("Restored {report}"))?;
         let misnamed = job.chain.last().foreign_names().map_or(0, |names| names.misnamed);
         ensure!(misnamed == 0, "left out {}, since a key must be UTF-8", counted(misnamed, "file"));
@@ -161,9 +171,10 @@ impl Options {
             "{} had a value other than the backup's, and kept it; choose --overwrite or --keep-existing",
             counted(report.totals.skipped, "key")
         );
-        is_whole?;
-        let noted = note.map_or(Ok(()), |mut note| note.finish(&job.chain));
-        noted.context("all is restored, but the cluster could not note that; run it again")
+        // Each increment has all the buckets, so the next one may follow.
+        let note = note.filter(|_| job.omissions.are_all(|it| is_accepted(it) || it == Omission::BucketSettings));
+        let noted = note.map_or(Ok(()), |mut note| note.finish(&job.chain, job.registries()));
+        is_whole.and(noted.context("all is restored, but the cluster could not note that; run it again"))
     }
 
     /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.

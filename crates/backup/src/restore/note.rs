@@ -5,7 +5,7 @@
 use super::names::Prefixes;
 use crate::{archive::Header, chain::Chain, threads::wait};
 use anyhow::Result;
-use oncekv_api::{LastRestore, encode};
+use oncekv_api::{LastRestore, Registries, encode};
 use oncekv_client::{Client, Error, Method};
 use serde::{Deserialize, Serialize};
 
@@ -80,11 +80,12 @@ impl<'a> Note<'a> {
         self.save()
     }
 
-    /// Once all of the chain is restored.
-    pub fn finish(&mut self, chain: &Chain) -> Result<()> {
+    /// Once all of the chain is restored, perhaps with these registries.
+    pub fn finish(&mut self, chain: &Chain, saved: Option<&Registries>) -> Result<()> {
         Restored { backup: self.next.backup, checksum: self.next.checksum, from: self.next.from } =
             Restored::of(chain, self.prefixes);
         self.next.begun.clear();
+        self.next.buckets = saved.map(|saved| saved.buckets.iter().map(super::buckets::digest).collect());
         self.save()
     }
 

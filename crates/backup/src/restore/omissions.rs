@@ -55,6 +55,10 @@ impl Omissions {
         }
     }
 
+    pub fn are_all(&self, is_such: impl Fn(Omission) -> bool) -> bool {
+        self.counts.lock().expect("nothing panics under this lock").keys().copied().all(is_such)
+    }
+
     pub fn report(&self, is_accepted: impl Fn(Omission) -> bool) -> Result<()> {
         let all = self.counts.lock().expect("nothing panics under this lock");
         all.iter().for_each(|(omission, &count)| warn(omission.describe(count)));

@@ -10,10 +10,10 @@ use super::{
     omissions::Omission,
 };
 use crate::{
-    archive::buckets::{Buckets, POLICY, settings_of},
+    archive::buckets::{Buckets, settings_of},
     threads::wait,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use oncekv_access::Credentials;
 use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries, copy::CopySettings};
 use oncekv_client::{Client, Entry, Error, Method};
@@ -36,31 +36,6 @@ pub fn digest(table: &Table) -> u64 {
 pub fn digest_of_buckets(buckets: &Buckets) -> u64 {
     let all = Vec::from_iter(buckets.iter().map(|(name, bucket)| (name, settings_of(bucket))));
     xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&all).expect("they are plain data"))
-}
-
-/// Names each bucket that stays as it is here, though the backup's differs. It reads the `own` ones if they aren't given.
-///
-/// It fails if one has a policy of its own, since that may open objects to anyone that the source kept private.
-pub fn compare_buckets(job: &Job, own: Option<&Buckets>) -> Result<()> {
-    let Some(saved) = job.registries().filter(|saved| !saved.buckets.is_empty()) else { return Ok(()) };
-    let own = match own {
-        Some(own) => own,
-        None => &read(job.client)?.unwrap_or_default().buckets,
-    };
-    for (name, own, saved) in own.iter().filter_map(|(name, own)| Some((name, own, saved.buckets.get(name)?))) {
-        ensure!(
-            own.get(POLICY).is_none() || own[POLICY] == saved[POLICY] || job.options.partial,
-            "the bucket {name:?} has a policy here that the backup's lacks, so private objects could turn public; delete the policy, \
-             or accept that with --partial"
-        );
-        if settings_of(own) != settings_of(saved) {
-            warn(format_args!(
-                "Left the policy and CORS rules of the bucket {name:?} as they are here, though the backup's differ"
-            ));
-            job.omissions.add(Omission::BucketSettings, 1);
-        }
-    }
-    Ok(())
 }
 
 /// Whether a copy gets the backup's rules in place of the `present` ones. `earlier` is the mark that the chain continues.
@@ -122,7 +97,8 @@ pub fn add(job: &Job, with_rules: bool) -> Result<RegistriesRestored> {
         options.old_admin_key.as_deref().map(Credentials::read).transpose()?.map(|key| key.expose_token());
     let add_access_keys = options.access_keys == Some(AccessKeys::Add);
     let was_asked_for = add_access_keys || old_admin_key.is_some();
-    let (mut request, mut restored) = (RestoreRegistries { registries, old_admin_key, add_access_keys }, None);
+    let (mut request, mut restored) =
+        (RestoreRegistries { registries, old_admin_key, add_access_keys, replaces: None }, None);
     while restored.is_none() && request.registries != Registries::default() {
         match wait(job.client.call_json(Method::PUT, "/v1/registries", Some(&request))) {
             // A key that may write the values can restore them, whatever else the backup holds.
@@ -185,7 +161,7 @@ fn tie_to_buckets(table: &mut Table, buckets: &Buckets) {
 }
 
 /// `None` if the access key may not. Nor may it add any then.
-fn read(client: &Client) -> Result<Option<Registries>> {
+pub fn read(client: &Client) -> Result<Option<Registries>> {
     match wait(client.call_json(Method::GET, "/v1/registries", None::<&()>)) {
         Err(Error::Refused { status: 403, .. }) => Ok(None),
         present => Ok(Some(present?)),

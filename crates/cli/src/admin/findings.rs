@@ -53,14 +53,19 @@ impl Findings {
             findings
                 .add(problem, Some("check the nodes' clocks; if they are right, `oncekv rule accept-clocks`".into()));
         }
+        let confirm = "check `oncekv rule show`, `oncekv key list`, and the buckets' lifecycles and policies; then `oncekv rule confirm`";
+        if let Some(count) = status.held_grants {
+            let problem =
+                format!("{count} of the access keys and buckets' policies or CORS rules are held since `recover`");
+            findings.add(problem, Some(confirm.into()));
+        }
         // A node that has just started has yet to find out.
         if status.complete
             && status.nodes.iter().filter(|node| node.up).map(|node| node.metrics.has_unconfirmed_rules).min()
                 == Some(Some(true))
         {
             let problem = "Nothing expires by a rule, since `recover` may have undone changes of the rules";
-            let step = "check `oncekv rule show`, `oncekv key list`, and the buckets' lifecycles and policies; then `oncekv rule confirm`";
-            findings.add(problem.into(), Some(step.into()));
+            findings.add(problem.into(), Some(confirm.into()));
         }
         if status.has_undone_rules() {
             let problem =

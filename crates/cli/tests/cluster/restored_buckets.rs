@@ -3,7 +3,7 @@
 use crate::{
     backup_changes::put,
     copied_rules::bucket,
-    harness::Cluster,
+    harness::{Cluster, until},
     http::{Node, kv},
     relay::{Relay, Verdict},
     restored_histories::{back_up, sites},
@@ -86,4 +86,66 @@ fn a_backup_has_no_policy_that_was_set_just_after_its_point() {
         fresh.run(&format!("restore {backup}")).text();
         assert_ne!(unsigned_get(&fresh, "docs/salaries"), 200, "{name}");
     }
+}
+
+#[test]
+fn a_bucket_follows_its_chain_among_other_keys_unless_that_would_publish_a_client_s_object() {
+    let [source, target] = sites();
+    let follow = |number: u32| {
+        let since = if number > 1 { format!("--since {}.tar", number - 1) } else { String::new() };
+        target.run(&format!("restore --overwrite {}", back_up(&source, &format!("{number}.tar {since}"))))
+    };
+    bucket(&source, "PUT");
+    put(&source, "docs/index private", "1");
+    follow(1).text();
+    put(&target, "own", "1");
+    set_public(source.node(1), true);
+    follow(2).text();
+    assert_eq!(unsigned_get(&target, "docs/index"), 200);
+    target.run("mv private docs/own").text();
+    set_public(source.node(1), false);
+    put(&source, "docs/salaries", "1");
+    follow(3).text();
+    assert_eq!(unsigned_get(&target, "docs/salaries"), 403);
+
+    set_public(source.node(1), true);
+    follow(4).fails_with(r#"of the bucket "docs" as they are"#);
+    assert_eq!(unsigned_get(&target, "docs/own"), 403);
+    set_public(source.node(1), false);
+    follow(5).text();
+}
+
+#[test]
+fn a_bucket_of_which_release_0_7_0_has_noted_nothing_follows_its_chain_unless_it_would_turn_public() {
+    for was_public in [true, false] {
+        let [source, target] = sites();
+        bucket(&source, "PUT");
+        set_public(source.node(1), was_public);
+        put(&source, "docs/index", "1");
+        target.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+        let mut note = target.node(1).get("/v1/last-restore?prefix=").json();
+        note.as_object_mut().unwrap().remove("buckets");
+        assert_eq!(
+            target.node(1).send("PUT", "/v1/last-restore?prefix=", &[], note.to_string().as_bytes()).status,
+            204
+        );
+        put(&target, "own", "1");
+        set_public(source.node(1), !was_public);
+        let ran = target.run(&format!("restore --overwrite {}", back_up(&source, "2.tar --since 1.tar")));
+        assert_eq!((ran.ok, unsigned_get(&target, "docs/index")), (was_public, 403), "{}", ran.err);
+    }
+}
+
+#[test]
+fn a_restore_and_the_status_tell_of_a_policy_that_is_held_since_recover() {
+    let (source, [target]) = (Cluster::start("--set repair.after=1s"), sites());
+    bucket(&source, "PUT");
+    set_public(source.node(1), true);
+    let _survivor = crate::mirror::lose_writes(&source, || {});
+    let tells = |site: &Cluster| String::from_utf8_lossy(&site.run("status").out).contains("held since `recover`");
+    until("the status tells of it", || tells(&source));
+    let ran = target.run(&format!("restore {}", back_up(&source, "1.tar")));
+    assert!(ran.ok && ran.err.contains("held since `recover`") && tells(&target), "{}", ran.err);
+    target.run("rule confirm").text();
+    assert!(!tells(&target));
 }

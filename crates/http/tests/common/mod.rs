@@ -26,6 +26,20 @@ impl Exported for NoBuckets {
         Box::pin(async { Ok(()) })
     }
 
+    fn replace_grants<'a>(
+        &'a self,
+        _: Arc<dyn Service>,
+        _: &'a str,
+        _: &'a RawValue,
+        _: &'a RawValue,
+    ) -> BoxFuture<'a, Result<(), AccessError>> {
+        unreachable!("no test here restores")
+    }
+
+    fn held(&self) -> usize {
+        0
+    }
+
     fn release(&self, _: Arc<dyn Service>) -> BoxFuture<'_, Result<(), AccessError>> {
         Box::pin(async { Ok(()) })
     }

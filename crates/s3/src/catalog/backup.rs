@@ -43,6 +43,35 @@ impl Exported for Catalog {
         Box::pin(async { self.through(through).edit(None, |present| add_parsed(present, self.parse(records)?)).await })
     }
 
+    fn replace_grants<'a>(
+        &'a self,
+        through: Arc<dyn Service>,
+        name: &'a str,
+        old: &'a RawValue,
+        records: &'a RawValue,
+    ) -> BoxFuture<'a, Result<(), AccessError>> {
+        let replace = move |present: &mut Records<BucketRecord>| {
+            let grants = |record: &BucketRecord| serde_json::json!([record.policy, record.cors]);
+            let old = Some(old.get()).filter(|text| text.len() <= MAX_BYTES).ok_or(TOO_MUCH)?;
+            let (old, new) = (serde_json::from_str(old).map_err(|_| MALFORMED)?, self.parse(records)?.remove(name));
+            let (new, own) = (new.ok_or(MALFORMED)?, present.get_mut(name));
+            let own = own.filter(|own| [&old, &new].map(grants).contains(&grants(own)));
+            let own = own.ok_or(AccessError::Invalid("the bucket has been changed meanwhile"))?;
+            *own =
+                BucketRecord { created_unix_ms: own.created_unix_ms, has_rules: own.has_rules, mark: own.mark, ..new };
+            add_parsed(present, Records::new())
+        };
+        Box::pin(async move {
+            self.through(through).edit(None, replace).await?;
+            Ok(self.registry.settle().await?)
+        })
+    }
+
+    fn held(&self) -> usize {
+        let is_held = |it: &BucketRecord| it.is_cors_held || (it.is_policy_held && it.policy.is_some());
+        self.registry.cached_names(is_held).len()
+    }
+
     fn release(&self, through: Arc<dyn Service>) -> BoxFuture<'_, Result<(), AccessError>> {
         Box::pin(async move { Ok(self.registry.release(&*through, |_| true).await?) })
     }

@@ -102,6 +102,7 @@ pub fn status() -> ClusterStatus {
         repair_holds: Default::default(),
         copies: Default::default(),
         mirrors: Default::default(),
+        held_grants: None,
         health: Health::Degraded,
         complete: true,
         ranges: 1,
