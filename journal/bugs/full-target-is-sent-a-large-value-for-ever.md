@@ -6,4 +6,8 @@
 
 **Cause.** A pass forgets that the target was full (`Transfer::is_full`, in `copy/src/transfer.rs`), and the next begins 0.4 s later. The target refuses a large value only once its pieces have filled the disk.
 
-**Open.** `cases/full-target-is-sent-a-large-value-for-ever.py` shows it.
+**Fix.** After a refusal, the process sends no value of that size or more for a second for each 4 MB that was refused, and for an hour at most. An `--install-now` or a restart of the mirror ends the pause. Deletes go on.
+
+**Cost.** The mirror may notice new room only after that pause.
+
+**Test.** `a_large_value_that_a_full_target_has_refused_is_not_sent_again_at_once`.

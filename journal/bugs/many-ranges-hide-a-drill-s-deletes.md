@@ -14,4 +14,4 @@ And a part's stamps stay low for as long as its quietest range does.
 
 **Test.** `a_fitted_point_s_upper_bound_covers_the_stamps_that_it_has_lowered` (`types/src/points.rs`).
 
-**Open.** An idle mirror still sends values again. `cases/many-ranges-make-an-idle-mirror-resend.py` shows it.
+The idle mirror has [a fix of its own](many-ranges-make-an-idle-mirror-resend.md).

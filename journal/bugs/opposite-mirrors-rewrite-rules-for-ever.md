@@ -7,4 +7,8 @@ So the sites are always within 10 s of a change of rules, which is the condition
 
 **Cause.** `Rounds::end` (`copy/src/rounds.rs`) copies the settings whenever their digest differs, and that covers `serial_floor`. Each write of a site's table raises its floor, and so makes the other mirror write.
 
-**Open.** `cases/opposite-mirrors-rewrite-rules-for-ever.py` shows it.
+**Fix.** The digests leave the floor out. It matters only for values that have the serial of a rule which came and went between two rounds. So each part notes the greatest serial that it has staged, and a round writes the floor if one is above the target's. A part that has changed hands counts as above.
+
+Comparing the two floors would not do: serials go by the time, so each write puts its site ahead of the other.
+
+**Test.** `opposite_mirrors_leave_the_rules_alone_until_a_value_comes_from_under_a_rule_that_they_have_missed`.

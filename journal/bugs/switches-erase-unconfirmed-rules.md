@@ -10,6 +10,6 @@ A restore names such an omission, and fails.
 
 **Fix.** The settings say whether they lack anything that is unconfirmed, and `--switch` then refuses before it locks the source. A mirror goes on without those times, and brings them once they are confirmed.
 
-**Cost.** A planned switch waits for `rule confirm`. A promotion after a disaster still gives the rules without their times, and doesn't say so.
+**Cost.** A planned switch waits for `rule confirm`. A promotion after a disaster gives the rules without their times. At first it didn't say so. Now each seal notes that in the plan, and the promotion warns.
 
 **Test.** `an_expiry_that_recover_may_have_revived_is_copied_only_once_it_is_confirmed` (`cli/tests/cluster/mirror/rules.rs`).

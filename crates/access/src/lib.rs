@@ -12,6 +12,7 @@ mod clock;
 mod copy;
 mod credentials;
 mod grant;
+mod histories;
 mod holder;
 mod locks;
 mod peers;

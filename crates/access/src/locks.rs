@@ -6,6 +6,7 @@
 use crate::{
     Access, AccessError, Grant, Records, Role,
     barrier::{ask_ranges, pass_ranges},
+    histories,
     rules::{MAX_TABLE_BYTES, table_bytes},
 };
 use futures_util::future::BoxFuture;
@@ -13,7 +14,7 @@ use oncekv_service::{Answer, Request, Response, Service};
 use oncekv_types::{CopyLock, Error, Expire, Key, PrefixRules, Rule, Space, Span};
 use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
-type Table = Records<PrefixRules>;
+pub(crate) type Table = Records<PrefixRules>;
 
 const MAX_SOURCE_BYTES: usize = 512;
 /// So that no source's floor can make a serial overflow.
@@ -30,13 +31,16 @@ pub struct CopiedRules {
     pub serial_floor: u64,
 }
 
+/// A prefix's lock, and a prefix within it for whose sake only an admin may unlock it.
+pub type Locked = (CopyLock, Option<String>);
+
 impl Access {
     /// As of now, with the prefix's lock if it is a copy.
-    pub async fn rules_to_copy(&self, prefix: &str) -> Result<(CopiedRules, Option<CopyLock>), Error> {
+    pub async fn rules_to_copy(&self, prefix: &str) -> Result<(CopiedRules, Option<Locked>), Error> {
         let own = self.all_rules().await?;
         // Its serial comes later, and so is no less than theirs.
         let serial_floor = self.rules.serial().await? + serial_offset(&own) + 1;
-        let lock = own.get(prefix).and_then(|rules| rules.copy.clone());
+        let lock = own.get(prefix).and_then(|rules| Some((rules.copy.clone()?, histories::weakened(&own, prefix))));
         Ok((copied(exported(own), prefix, serial_floor), lock))
     }
 
@@ -99,17 +103,26 @@ impl Access {
             return Err(AccessError::Invalid("a rule is malformed, or lies outside the prefix"));
         }
         let offset = rules.serial_floor.saturating_sub(self.rules.serial().await?).min(MAX_OFFSET);
-        self.write_table(through, |table| within_share(grant, table, |table| replace(table, prefix, rules, offset)))
-            .await
+        let edit = |table: &mut Table| {
+            let admins = grant.require(Role::Admin).is_err().then(|| histories::of_admins(table, prefix));
+            replace(table, prefix, rules, offset)?;
+            admins.into_iter().for_each(|admins| histories::note_owner_s(table, prefix, admins));
+            Ok(())
+        };
+        self.write_table(through, |table| within_share(grant, table, edit)).await
     }
 
     /// Returns once every leader takes writes there, under the source's rules.
-    pub async fn unlock_copy(&self, through: &dyn Service, prefix: &str) -> Result<(), AccessError> {
+    pub async fn unlock_copy(&self, through: &dyn Service, grant: &Grant, prefix: &str) -> Result<(), AccessError> {
         let unlock = |table: &mut Table| {
-            if copies(table).contains_key(prefix) {
-                table.entry(String::new()).or_default().serial_offset = NonZeroU64::new(serial_offset(table) + 1);
+            if !copies(table).contains_key(prefix) {
+                return Ok(());
             }
-            let Some(theirs) = unlock(table, prefix) else { return Ok(()) };
+            histories::weakened(table, prefix).map_or(Ok(()), |_| grant.require(Role::Admin))?;
+            table.entry(String::new()).or_default().serial_offset = NonZeroU64::new(serial_offset(table) + 1);
+            let (admins, theirs) = (histories::of_admins(table, prefix), unlock(table, prefix));
+            histories::hand_over(table, prefix, &admins, grant.require(Role::Admin).is_ok());
+            let Some(theirs) = theirs else { return Ok(()) };
             inherited(table, prefix).check_bucket_against(&theirs).map_err(AccessError::BucketDiffers)
         };
         self.write_table(through, unlock).await?;
@@ -212,18 +225,20 @@ fn replace(table: &mut Table, prefix: &str, rules: &CopiedRules, offset: u64) ->
     table.retain(|own, _| !own.starts_with(prefix));
     table.extend(rules.within.iter().map(|(own, rules)| (own.clone(), rules.clone().exported())));
     let inherited = rules.inherited.clone().map(|theirs| theirs.exported().into());
-    table.entry(prefix.into()).or_default().copy = Some(CopyLock { inherited, ..lock });
+    table.entry(prefix.into()).or_default().copy = Some(CopyLock { inherited, admins_kept: None, ..lock });
     table.entry(String::new()).or_default().serial_offset = NonZeroU64::new(offset);
     Ok(())
 }
 
 /// Gives what the prefix inherited at its source. If this site's shorter prefixes have another rule, that is set on the prefix.
-fn unlock(table: &mut Table, prefix: &str) -> Option<PrefixRules> {
+pub(crate) fn unlock(table: &mut Table, prefix: &str) -> Option<PrefixRules> {
     let here = inherited(table, prefix).rule.unwrap_or_default();
     let own = table.get_mut(prefix)?;
-    let theirs = *own.copy.take()?.inherited?;
+    let CopyLock { inherited, admins_kept, .. } = own.copy.take()?;
+    let theirs = *inherited?;
     if own.rule.is_none() && theirs.rule.unwrap_or_default() != here {
         (own.rule, own.is_inherited) = (Some(theirs.rule.unwrap_or_default()), true);
+        own.is_owner_s = admins_kept.is_some_and(|kept| !kept.contains_key(prefix));
     }
     Some(theirs)
 }

@@ -42,7 +42,9 @@ fn a_copy_s_notes() {
         installed: 7,
         since: Some(point(8)),
         seen: Some(point(9)),
-        backlog: Some(Backlog { from: key(), began: point(10) }),
+        backlog: Some(Backlog { from: key(), began: point(10), stamps: None }),
+        stamps: None,
+        serial: None,
     };
     let chunk = SettingsChunk { id: 1, round: 2, number: 3, bytes: "{}".into() };
     golden.variants([Note::Plan(plan.into()), Note::Part(part.into()), Note::Heartbeat(1), Note::Settings(chunk)]);
@@ -57,5 +59,9 @@ fn a_copy_s_notes() {
         has_refused_settings: false,
         ..Plan::new(Origin::Backups, 1, 2, 3)
     });
+    golden.record(Plan { lacks_unconfirmed: true, ..Plan::new(Origin::Backups, 1, 2, 3) });
+    let stamps = Some(vec![(1, Stamp(2))]);
+    let backlog = Some(Backlog { from: key(), began: point(3), stamps: stamps.clone() });
+    golden.record(Part { backlog, stamps, serial: Some(4), ..Part::default() });
     insta::assert_snapshot!(golden);
 }

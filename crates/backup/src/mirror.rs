@@ -1,7 +1,7 @@
 //! The `mirror` command. `oncekv-copy` does the work, and this says how that goes.
 
 use crate::{
-    probe::name_unreadable,
+    probe::{may_have_any, name_unreadable},
     site::{Http, site},
     threads::run_blocking,
 };
@@ -14,19 +14,29 @@ use oncekv_command::{
 use oncekv_copy::{
     Copied, Error, Event, Loss, LossKind, Mirror, Overwrite, Progress, Promotion, Site, Unsealed, Until,
 };
+use oncekv_types::Format;
 use std::{
     cell::{Cell, RefCell},
+    convert::Infallible,
     num::NonZeroU16,
     path::PathBuf,
     rc::Rc,
     time::{Duration, UNIX_EPOCH},
 };
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 const REPORTS_EVERY: Duration = Duration::from_secs(1);
 /// People get fewer lines than programs. And an outage fails every pass of every part, so most failures go unsaid.
 const TELLS_EVERY: Duration = Duration::from_secs(5);
 const LEAVES_WITHIN: Duration = Duration::from_secs(3);
+/// systemd waits for 90 s.
+const INSTALLS_WITHIN: Duration = Duration::from_secs(60);
+const ASKS_STATUS_EVERY: Duration = Duration::from_secs(10);
+/// While the target still has unreadable values. Those may be another prefix's, so it doubles each time.
+const CHECKS_AGAIN_AFTER: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("action").args(["status", "promote", "switch", "overwrite"]))]
@@ -78,7 +88,7 @@ impl Options {
         let other = cluster.other_site(self.to.clone(), self.to_token_file.clone(), self.to_ca.clone())?;
         let target = site(&other, &self.prefix, "the target")?;
         if self.promote {
-            return self.promote(&target, cluster).await;
+            return self.promote(&target, &other, cluster).await;
         }
         if self.install_now {
             let keys = oncekv_copy::install_now(&target).await?;
@@ -92,10 +102,6 @@ impl Options {
             let progress = target.progress().await?.context("this prefix has never been mirrored to the target")?;
             return cluster.report(Report::of(progress), format_args!("The target {}", describe(&progress)));
         }
-        // Once the target has taken over, a switch that is run again must go on to its end.
-        if self.switch && target.settings().await?.copy_of.is_some() {
-            check_readable(&other, &target).await.context("nothing was switched")?;
-        }
         let (source_name, target_name) = (cluster.endpoints()[0].clone(), self.to[0].clone());
         let options =
             oncekv_copy::Options { jobs: self.jobs.get().into(), source_name, target_name, ..Default::default() };
@@ -105,17 +111,16 @@ impl Options {
             listener.take(event)
         });
         let result = tokio::select! {
-            result = self.mirror(&mirror, &reporter) => result,
+            result = self.mirror(&mirror, (&other, &target), &reporter) => result,
             error = reporter.until_unheard() => Err(error),
         };
         if reporter.reported_at.get().is_some() {
-            let _or_the_others_wait = tokio::time::timeout(LEAVES_WITHIN, mirror.leave()).await;
+            leave(&mirror).await;
         }
-        result?;
-        if self.once { check_readable(&other, &target).await } else { Ok(()) }
+        result
     }
 
-    async fn promote(&self, target: &Site<Http>, output: &Cluster) -> Result<()> {
+    async fn promote(&self, target: &Site<Http>, cluster: &Cluster, output: &Cluster) -> Result<()> {
         let unsealed = match (self.install_now, self.yes) {
             (true, _) => Unsealed::Install,
             (_, true) => Unsealed::Drop,
@@ -125,18 +130,27 @@ impl Options {
             Err(error @ Error::MuchStaged) => bail!(
                 "{error}, so nothing has changed. Add --install-now to keep that, though batches may then be torn, or --yes to give it up"
             ),
-            promotion => report_promotion(output, promotion?, ""),
+            Err(error) => Err(error.into()),
+            // To read them all could take hours, and the clients are waiting.
+            Ok(promotion) => {
+                report_promotion(output, promotion, cluster.client.status().await.is_ok_and(|it| may_have_any(&it)), "")
+            }
         }
     }
 
-    async fn mirror(&self, mirror: &Mirror<Http>, reporter: &Reporter) -> Result<()> {
+    async fn mirror(&self, mirror: &Mirror<Http>, target: Target<'_>, reporter: &Reporter) -> Result<()> {
         if self.switch {
+            // Once the target has taken over, a switch that is run again must go on to its end.
+            if target.1.settings().await?.copy_of.is_some() {
+                make_readable(mirror, target).await.context("nothing was switched")?;
+            }
             let promotion = unless_interrupted(async { Ok(mirror.switch().await?) }).await.context(
                 "the switch has not ended, and the source may be locked. Run it again, or unlock the source with --promote",
             )?;
             return report_promotion(
                 &reporter.output,
                 promotion,
+                false,
                 ". The source is its copy: run the mirror the other way round",
             );
         }
@@ -151,7 +165,8 @@ impl Options {
         }
         if self.once {
             let progress = unless_interrupted(async { Ok(mirror.run(Until::CaughtUp).await?) }).await?;
-            return reporter.report(progress, 0, mirror.copied());
+            let readable = make_readable(mirror, target).await;
+            return reporter.report(progress, 0, mirror.copied()).and(readable);
         }
         let stop = told_to_stop()?;
         tokio::select! {
@@ -160,6 +175,7 @@ impl Options {
                 result => _ = result?,
             },
             () = stop => {}
+            never = watch_values(mirror, target.0) => match never {},
         }
         Ok(())
     }
@@ -180,24 +196,74 @@ impl Options {
     }
 }
 
-/// A mirror compares rows, and a row outlives the bytes that a dead drive has taken.
-async fn check_readable(target: &Cluster, site: &Site<Http>) -> Result<()> {
-    let (client, site) = (target.client.clone(), site.clone());
-    let count = run_blocking(move || name_unreadable(&client, &site, client.scan(site.prefix()))).await?;
+type Target<'a> = (&'a Cluster, &'a Site<Http>);
+
+async fn leave(mirror: &Mirror<Http>) {
+    if timeout(LEAVES_WITHIN, mirror.has_left_a_seal()).await == Ok(Ok(true)) {
+        let install = unless_interrupted(async { Ok(timeout(INSTALLS_WITHIN, mirror.install()).await?) });
+        if install.await.is_err() {
+            warn("The target has not installed its last snapshot, so its backups fail until the mirror runs again");
+        }
+    }
+    let _or_the_others_wait = timeout(LEAVES_WITHIN, mirror.leave()).await;
+}
+
+/// Sends the values again that the target can't read, and fails if any is left.
+async fn make_readable(mirror: &Mirror<Http>, (cluster, site): Target<'_>) -> Result<()> {
+    let count = || {
+        let (client, site) = (cluster.client.clone(), site.clone());
+        run_blocking(move || name_unreadable(&client, &site, client.scan(site.prefix())))
+    };
+    let lost @ 1.. = count().await? else { return Ok(()) };
+    warn(format_args!("Sending {} again", counted(lost, "value")));
+    mirror.check_values();
+    unless_interrupted(async { Ok(mirror.run(Until::CaughtUp).await?) }).await?;
+    let left = count().await?;
     ensure!(
-        count == 0,
-        "the target can't read {}. Promote it, destroy those there with `oncekv rm KEY --version VERSION`, and run the mirror with \
-         --once --resume --overwrite --yes",
-        counted(count, "value")
+        left == 0,
+        "the target still can't read {}; see that the source can, and run this again",
+        counted(left, "value")
     );
     Ok(())
 }
 
-fn report_promotion(output: &Cluster, promotion: Promotion, more: &str) -> Result<()> {
-    let Promotion { progress, is_whole, has_refused_settings } = promotion;
+/// Has the mirror check its values whenever the target reports more that are unreadable.
+async fn watch_values(mirror: &Mirror<Http>, target: &Cluster) -> Infallible {
+    let (mut known, mut pause, mut again_at) = (0, CHECKS_AGAIN_AFTER, Instant::now());
+    loop {
+        if let Some(status) = target.client.status().await.ok().filter(|it| it.formats().active >= Format::EIGHTH) {
+            let count = status.unreadable_values();
+            if count > known || (count > 0 && Instant::now() >= again_at) {
+                warn(format_args!(
+                    "The target can't read {}. Looking for those of this prefix",
+                    counted(count, "value")
+                ));
+                mirror.check_values();
+                pause = if count > known { CHECKS_AGAIN_AFTER } else { pause * 2 };
+                again_at = Instant::now() + pause;
+            }
+            // It falls for a while when a node restarts.
+            known = if count == 0 && Instant::now() >= again_at { 0 } else { known.max(count) };
+        }
+        tokio::time::sleep(ASKS_STATUS_EVERY).await;
+    }
+}
+
+fn report_promotion(output: &Cluster, promotion: Promotion, may_lack_values: bool, more: &str) -> Result<()> {
+    let Promotion { progress, is_whole, has_refused_settings, lacks_unconfirmed } = promotion;
+    if may_lack_values {
+        warn(
+            "The target may have values that it can't read, and a mirror back won't bring those. Run `oncekv verify` there, and restore them from a backup of the source",
+        );
+    }
+    if lacks_unconfirmed {
+        warn(
+            "The source had not confirmed its rules since `recover`, so they have come with no times: nothing expires, and no version goes. Set them again. A mirror back replaces the source's",
+        );
+    }
     if has_refused_settings {
         warn(
-            "The target has refused the source's rules or buckets. Nothing expires there, and no bucket has a policy. Check them all, and set them again",
+            "The target has refused the source's rules or buckets. It has no expiries and policies, or earlier ones. Check them all, and set them again",
         );
     }
     if !is_whole {
@@ -206,7 +272,8 @@ fn report_promotion(output: &Cluster, promotion: Promotion, more: &str) -> Resul
         );
     }
     let mut json = serde_json::json!(progress.map(Report::of));
-    json["is_whole"] = is_whole.into();
+    (json["is_whole"], json["may_lack_values"]) = (is_whole.into(), may_lack_values.into());
+    json["lacks_rules"] = (has_refused_settings || lacks_unconfirmed).into();
     let lag_seconds = progress.map(|it| it.lag_seconds).filter(|lag| lag.is_finite() && more.is_empty());
     let behind = lag_seconds.map(|lag| format!(". It was {lag:.1} s behind")).unwrap_or_default();
     output.report(json, format_args!("The target has taken over{behind}{more}"))

@@ -25,7 +25,7 @@ pub fn row_of(record: &Record) -> Result<(Key, Option<Order>)> {
 }
 
 /// The count of unreadable values takes two rounds of repair. Until then it shows only in as many nodes as a value has replicas.
-fn may_have_any(status: &ClusterStatus) -> bool {
+pub fn may_have_any(status: &ClusterStatus) -> bool {
     let nodes = Vec::from_iter(status.nodes.iter().filter(|node| node.replicas > 0));
     let lacking = nodes
         .iter()

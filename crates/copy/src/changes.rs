@@ -32,7 +32,7 @@ pub(crate) struct Change {
 }
 
 impl Change {
-    fn of(Entry { position, row, is_large, .. }: Entry) -> Self {
+    pub fn of(Entry { position, row, is_large, .. }: Entry) -> Self {
         Self {
             key: position.installed().client_key(),
             order: position.order(),

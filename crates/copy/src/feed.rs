@@ -12,6 +12,14 @@ use oncekv_api::copy::{
     Base, Change, CopySettings, Entry, LargeValue, Noted, Notes, Origin, Plan, Seal, SourceState, State, TurnStep,
 };
 use oncekv_types::{Installing, Key, Order, RangeStamps, Row, Span};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+/// The room of removed rows comes back with the next checkpoint.
+const WAITS_FOR_ROOM: u32 = 20;
+const ROOM_PAUSE: Duration = Duration::from_secs(1);
 
 /// What a restore would find in a prefix.
 #[derive(Clone, Debug, PartialEq)]
@@ -101,6 +109,8 @@ pub struct Feed<T> {
     round: u64,
     /// If it is unlocked: the ranges, before it had staged anything.
     first_ranges: Vec<RangeStamps>,
+    /// It has staged more than removals since its last seal.
+    has_added: AtomicBool,
 }
 
 impl<T: Transport> Feed<T> {
@@ -123,7 +133,7 @@ impl<T: Transport> Feed<T> {
             Some(old) => {
                 (new.seal, new.target_seen, new.eras, new.base) =
                     (old.seal.clone(), old.target_seen.clone(), old.eras, old.base.clone());
-                new.installed = old.installed;
+                (new.installed, new.has_refused_settings) = (old.installed, old.has_refused_settings);
             }
             None => {}
         };
@@ -147,7 +157,8 @@ impl<T: Transport> Feed<T> {
         let claim = Claim::Plan { generation: plan.note.generation, state: State::Following };
         let writer = Writer::new(target.clone(), target.span(), claim);
         writer.settle().await?;
-        Ok((Self { writer, round: plan.note.round, plan: Some(plan), first_ranges: Vec::new() }, standing))
+        let (first_ranges, has_added) = Default::default();
+        Ok((Self { writer, round: plan.note.round, plan: Some(plan), first_ranges, has_added }, standing))
     }
 
     /// For keys among others, in a prefix that takes writes. It has no plan, and seals nothing.
@@ -158,7 +169,7 @@ impl<T: Transport> Feed<T> {
         writer.step_turn(TurnStep::Take).await?;
         writer.settle().await?;
         let first_ranges = target.stamps(&target.span()).await?.ranges;
-        Ok(Self { writer, plan: None, round: target.notes().await?.now_unix_ms, first_ranges })
+        Ok(Self { writer, plan: None, round: target.notes().await?.now_unix_ms, first_ranges, has_added: false.into() })
     }
 
     /// The span's first rows as they will be once all that is staged has been installed, and where the rest begins.
@@ -187,7 +198,7 @@ impl<T: Transport> Feed<T> {
     /// For up to [`MAX_ROWS`](oncekv_api::copy::MAX_ROWS) and [`MAX_BYTES`](oncekv_api::copy::MAX_BYTES). Each key's rows must be in the
     /// order of its history, or the reverse.
     pub async fn stage(&self, rows: &[StagedRow]) -> Result<Vec<Outcome>> {
-        if self.only_removes() && rows.iter().any(|it| it.row.is_some()) {
+        if rows.iter().any(|it| it.row.is_some()) && !self.may_add() {
             return Ok(vec![Outcome::NoSpace; rows.len()]);
         }
         self.writer.stage(self.round, rows, false).await
@@ -195,7 +206,7 @@ impl<T: Transport> Feed<T> {
 
     /// For a row with no content. The chunks have the sizes of its `parts` in eight big-endian bytes each, and then its value.
     pub async fn stage_large(&self, row: &StagedRow, parts: u32, chunks: Chunks) -> Result<Outcome> {
-        if self.only_removes() {
+        if !self.may_add() {
             return Ok(Outcome::NoSpace);
         }
         self.writer.stage_large(self.round, row, LargeValue { parts, checksum: None }, chunks, false).await
@@ -210,12 +221,36 @@ impl<T: Transport> Feed<T> {
         site.revise(plan, |plan| *plan = staged).await
     }
 
-    fn only_removes(&self) -> bool {
-        self.plan.as_ref().is_some_and(|plan| plan.note.only_removes)
+    /// Notes that it does, if it may.
+    fn may_add(&self) -> bool {
+        let may = self.plan.as_ref().is_none_or(|plan| !plan.note.only_removes);
+        self.has_added.fetch_or(may, Relaxed);
+        may
     }
 
     /// Gives the prefix these settings, and all that has been staged. That is the state which `mark` names from now on.
+    ///
+    /// If those were [staged](Self::stage_settings), a full target may install removals first, which suit any. Until the settings
+    /// follow, a promotion says so.
     pub async fn seal(&mut self, mark: String, settings: Option<&CopySettings>) -> Result<()> {
+        let has_staged = |Noted { note, .. }: &Noted<Plan>| note.only_removes || note.staged_settings.is_some();
+        let may_go_ahead = self.plan.as_ref().is_some_and(has_staged) && !self.has_added.load(Relaxed);
+        let mut sealed = self.seal_once(&mark, settings, false).await;
+        if sealed != Err(Error::Full) || !may_go_ahead {
+            return sealed;
+        }
+        sealed = self.seal_once(&mark, None, true).await.and(sealed);
+        for _ in 0..WAITS_FOR_ROOM {
+            if sealed != Err(Error::Full) {
+                break;
+            }
+            self.writer.site.transport.sleep(ROOM_PAUSE).await;
+            sealed = self.seal_once(&mark, settings, false).await;
+        }
+        sealed
+    }
+
+    async fn seal_once(&mut self, mark: &str, settings: Option<&CopySettings>, lacks_settings: bool) -> Result<()> {
         let (Writer { site, span, .. }, plan) = (&self.writer, self.plan.as_mut().expect("it has locked the prefix"));
         self.writer.settle().await?;
         let (notes, stamps) = (site.notes().await?, site.stamps(span).await?);
@@ -228,13 +263,14 @@ impl<T: Transport> Feed<T> {
             Some(settings) => site.write_ahead(plan, &site.settings().await?, settings).await?,
             None => plan.note.due_settings,
         };
-        let seal = Seal { round: self.round, gives: Some(SourceState::Backup(mark)), unix_ms: Some(notes.now_unix_ms) };
+        let seal =
+            Seal { round: self.round, gives: Some(SourceState::Backup(mark.into())), unix_ms: Some(notes.now_unix_ms) };
         let sealed = Plan {
             seal: Some(seal),
             due_settings,
             staged_settings: None,
             only_removes: false,
-            has_refused_settings: false,
+            has_refused_settings: lacks_settings,
             round: self.round + 1,
             target_seen: Some(plan_point(&stamps)),
             ..plan.note.clone()
@@ -246,7 +282,7 @@ impl<T: Transport> Feed<T> {
             }
             result => result?,
         }
-        self.round += 1;
+        (self.round, self.has_added) = (self.round + 1, false.into());
         self.writer.install(span, Installing::UpTo(self.round - 1)).await?;
         site.write_due(plan, true).await?;
         if settings.is_some() {

@@ -159,6 +159,7 @@ pub(crate) async fn begin<T: Transport>(
     plan.follows_earlier_mirror = notes.earlier_source == Some(source);
     if let Some(old) = notes.plan() {
         (plan.pieces_seen, plan.due_settings) = (old.pieces_seen, old.due_settings);
+        plan.lacks_unconfirmed = old.lacks_unconfirmed && old.source == source;
         let has_taken_over = old.state == State::Promoted && old.source != Origin::Backups;
         plan.took_over = has_taken_over.then_some((old.source, old.generation)).or(old.took_over);
     }

@@ -28,8 +28,10 @@ mod promote;
 mod rounds;
 mod settings;
 mod site;
+mod stamps;
 mod transfer;
 mod transport;
+mod unreadable;
 mod worker;
 mod writer;
 

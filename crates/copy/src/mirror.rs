@@ -9,9 +9,11 @@ use crate::{
     promote::promote_if,
     rounds::check_pieces,
     site::beside,
+    transfer::Pause,
+    unreadable::Unchecked,
 };
 use async_lock::Semaphore;
-use oncekv_api::copy::{Note, Plan, State};
+use oncekv_api::copy::{Note, Noted, Origin, Plan, State};
 use std::{cell::Cell, convert::Infallible, rc::Rc, time::Duration};
 
 const CHECK_PIECES_EVERY: Duration = Duration::from_secs(10);
@@ -57,6 +59,8 @@ pub enum Until {
     Stopped,
     /// The target shows all that was written before.
     CaughtUp,
+    /// The target shows all of its last seal. It needs no source for that.
+    Installed,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -107,6 +111,10 @@ pub(crate) struct Shared<T> {
     pub id: u64,
     pub pace: Pace,
     pub jobs: Semaphore,
+    pub unchecked: Unchecked,
+    pub pause: Cell<Option<Pause>>,
+    /// A seal of its own may still apply.
+    pub may_be_sealing: Cell<bool>,
     copied: Cell<Copied>,
     on_event: Rc<dyn Fn(Event)>,
 }
@@ -144,14 +152,19 @@ pub struct Mirror<T> {
 impl<T: Transport> Mirror<T> {
     pub fn new(source: Site<T>, target: Site<T>, options: Options, on_event: impl Fn(Event) + 'static) -> Self {
         let (id, jobs, on_event) = (target.transport.random(), Semaphore::new(options.jobs), Rc::new(on_event));
-        Self {
-            shared: Shared { source, target, id, pace: options.pace, jobs, copied: Cell::default(), on_event },
-            options,
-        }
+        let (pace, (unchecked, pause, may_be_sealing, copied)) = (options.pace, Default::default());
+        let shared = Shared { source, target, id, pace, jobs, unchecked, pause, may_be_sealing, copied, on_event };
+        Self { shared, options }
     }
 
     pub fn copied(&self) -> Copied {
         self.shared.copied()
+    }
+
+    /// From now on, its rounds have the target read each value of this process's parts, and send those again that it can't.
+    /// [Catching up](Until::CaughtUp) includes that. The target needs format 8.
+    pub fn check_values(&self) {
+        self.shared.unchecked.set(self.shared.target.span());
     }
 
     async fn join(&self, consent: Consent) -> Result<Sites> {
@@ -191,6 +204,29 @@ impl<T: Transport> Mirror<T> {
                 self.shared.tell(Event::Trouble(error));
             }
         }
+    }
+
+    /// For when it has stopped: says whether a seal waits to be [installed](Self::install). None of its own applies afterwards.
+    pub async fn has_left_a_seal(&self) -> Result<bool> {
+        let Shared { target, may_be_sealing, .. } = &self.shared;
+        let is_open = |plan: &Noted<Plan>| plan.note.state == State::Following && plan.note.source != Origin::Backups;
+        if may_be_sealing.get()
+            && let Some(mut plan) = target.notes().await?.plan.filter(is_open)
+        {
+            target
+                .revise(&mut plan, |_| {})
+                .await
+                .or_else(|it| if it == Error::Overtaken { Ok(()) } else { Err(it) })?;
+        }
+        let notes = target.notes().await?;
+        Ok(notes.plan.as_ref().is_some_and(is_open) && !notes.is_installed())
+    }
+
+    /// Until the last seal is installed, the target has no state that a backup could save. It waits out failures.
+    pub async fn install(&self) -> Result<()> {
+        let source = self.shared.target.notes().await?.plan.map(|plan| plan.note.source);
+        let source = source.filter(|source| *source != Origin::Backups).ok_or(Error::Overtaken)?;
+        Process::new(&self.shared, source, Until::Installed).run().await.map(drop)
     }
 
     /// Lets the other processes take its parts at once.
@@ -278,6 +314,7 @@ impl<T: Transport> Mirror<T> {
             }
             // So that the source takes no writes for as short a time as can be.
             self.run(Until::CaughtUp).await?;
+            target.check_may_unlock().await?;
             source.lock_for_switch(&self.options.target_name, &sites.there).await?;
             self.promote_once_equal().await?
         } else if source.settings().await?.copy_of.is_some() {
@@ -292,6 +329,9 @@ impl<T: Transport> Mirror<T> {
         );
         let back = Mirror::new(target.clone(), source.clone(), options, move |event| on_event(event));
         back.run(Until::CaughtUp).await?;
+        if back.has_left_a_seal().await == Ok(true) {
+            let _or_the_next_does = back.install().await;
+        }
         let _or_the_next_waits = back.leave().await;
         Ok(promotion)
     }
@@ -300,13 +340,16 @@ impl<T: Transport> Mirror<T> {
     async fn promote_once_equal(&self) -> Result<Promotion> {
         let Shared { source, target, .. } = &self.shared;
         loop {
+            // The plan may have no room for an exact point, and a fitted one can show changes for ever.
+            let before = source.stamps(&source.span()).await?.point();
+            let round = target.notes().await?.plan().ok_or(Error::Overtaken)?.round;
             self.run(Until::CaughtUp).await?;
             let sites = Sites::read(source, target).await?;
             let plan = sites.own().ok_or(Error::Overtaken)?;
             if source.settings().await?.copy_of.is_none() {
                 return Err(Error::Unfit("the source has been unlocked meanwhile"));
             }
-            if plan.sealed_point().is_some() && !has_changed(source, plan.sealed_point()).await? {
+            if plan.sealed_point().is_some() && plan.sealed() > round && !has_changed(source, Some(&before)).await? {
                 match promote_if(target, Unsealed::Drop, Some(plan.generation)).await {
                     Err(Error::Overtaken) => {}
                     promotion => return promotion,

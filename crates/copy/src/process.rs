@@ -5,7 +5,7 @@
 use crate::{
     Error, Event, Progress, Result, Transport, Until,
     mirror::Shared,
-    rounds::Rounds,
+    rounds::{self, Rounds},
     worker::{Step, Worker},
 };
 use futures_util::{
@@ -48,7 +48,7 @@ pub(crate) struct Process<'a, T> {
     look_at: Option<Duration>,
     /// Some step has ended since the last look began.
     has_news: bool,
-    /// The plan's, at the first look.
+    /// It has caught up once a later one is installed.
     first_round: Option<u64>,
 }
 
@@ -151,16 +151,27 @@ impl<'a, T: Transport> Process<'a, T> {
             State::Following | State::Diverged(_) => {}
         }
         let (shared, progress) = (self.shared, notes.progress().expect("it is a mirror's plan"));
-        shared.tell(Event::Progress { progress, own_parts: self.workers.len(), copied: shared.copied() });
-        let is_new = plan.sealed() > *self.first_round.get_or_insert(plan.round) && plan.sealed_point().is_some();
-        if self.until == Until::CaughtUp && is_new && notes.is_installed() && plan.eras == notes.eras {
+        let is_done = if self.until == Until::Installed {
+            // A later seal is another process's.
+            notes.is_installed()
+                || plan.sealed() > *self.first_round.get_or_insert(plan.sealed())
+                || plan.eras != notes.eras
+        } else {
+            shared.tell(Event::Progress { progress, own_parts: self.workers.len(), copied: shared.copied() });
+            self.first_round.take_if(|_| shared.unchecked.has_shrunk());
+            let is_new = plan.sealed() > *self.first_round.get_or_insert(plan.round) && plan.sealed_point().is_some();
+            self.until == Until::CaughtUp && is_new && notes.is_installed() && plan.eras == notes.eras
+        };
+        if is_done {
             return Ok(Some(progress));
         }
         let is_alive =
             |beat: &&Noted<u64>| notes.now_unix_ms.abs_diff(beat.unix_ms) < shared.pace.patience.as_millis() as u64;
         let others =
             Vec::from_iter(notes.heartbeats.iter().filter(is_alive).map(|it| it.note).filter(|&id| id != shared.id));
-        self.beat(&notes);
+        if self.until != Until::Installed {
+            self.beat(&notes);
+        }
         self.lead(&notes, &others);
         self.share_out(&notes, plan, &others);
         Ok(None)
@@ -178,7 +189,9 @@ impl<'a, T: Transport> Process<'a, T> {
         let (shared, notes) = (self.shared, notes.clone());
         let leads = others.iter().all(|&other| self.reaches_source && shared.id < other);
         let rounds = self.rounds.as_ref().filter(|rounds| rounds.last_look < self.looks);
-        let Some(step) = rounds.and_then(|rounds| rounds.state.next_step(shared, &notes, leads)) else { return };
+        let step = rounds.and_then(|rounds| rounds.state.next_step(shared, &notes, leads));
+        let is_wanted = |step: &_| self.until != Until::Installed || matches!(step, rounds::Step::WriteSettings);
+        let Some(step) = step.filter(is_wanted) else { return };
         let mut rounds = self.rounds.take().expect("it is idle").state;
         let lead = async move {
             let result = rounds.take_step(shared, &notes, step).await;
@@ -191,8 +204,10 @@ impl<'a, T: Transport> Process<'a, T> {
         let (shared, looks, count) = (self.shared, self.looks, plan.starts.len() as u32);
         let is_lost = |idle: &Idle<Box<Worker<T>>>| idle.last_look < looks && !idle.state.claim.holds(notes);
         self.workers.retain(|_, worker| !worker.as_ref().is_some_and(is_lost));
+        let only_installs = self.until == Until::Installed;
+        let sharers = if only_installs { 1 } else { others.len() as u32 + 1 };
         // One that is cut off from the source leaves its parts to any that isn't.
-        let share = if self.reaches_source { count.div_ceil(others.len() as u32 + 1) } else { 0 };
+        let share = if self.reaches_source { count.div_ceil(sharers) } else { 0 };
         let mut kept = self.workers.keys().filter(|(generation, _)| *generation == plan.generation).count() as u32;
         // So that processes seldom want the same part.
         let first = (shared.id % u64::from(count.max(1))) as u32;
@@ -200,9 +215,12 @@ impl<'a, T: Transport> Process<'a, T> {
             let (name, part) =
                 ((plan.generation, number), notes.parts.get(&(plan.generation, number)).map(|it| &it.note));
             let is_free = part.and_then(|part| part.process).is_none_or(|process| !others.contains(&process));
-            let awaits_install = others.is_empty() && part.is_none_or(|part| !part.has_installed(plan.sealed()));
+            let awaits_install = part.is_none_or(|part| !part.has_installed(plan.sealed()));
+            if only_installs && !awaits_install {
+                continue;
+            }
             let (worker, step) = match self.workers.get_mut(&name) {
-                None if is_free && (kept < share || awaits_install) => {
+                None if is_free && (kept < share || (awaits_install && others.is_empty())) => {
                     kept += 1;
                     (Worker::new(shared, plan, number).into(), Step::Take)
                 }

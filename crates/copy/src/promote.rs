@@ -22,7 +22,7 @@ pub enum Unsealed {
     Install,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Promotion {
     /// How far a mirror had got.
     pub progress: Option<Progress>,
@@ -30,6 +30,8 @@ pub struct Promotion {
     pub is_whole: bool,
     /// See [`Plan::has_refused_settings`].
     pub has_refused_settings: bool,
+    /// See [`Plan::lacks_unconfirmed`].
+    pub lacks_unconfirmed: bool,
 }
 
 /// Once it has returned, no write of a mirror or a restore applies, however long that has stalled.
@@ -56,11 +58,7 @@ pub(crate) async fn promote_if<T: Transport>(
             // A switch has locked it and has not ended, or `recover` has lost its plan.
             (None, None) if target.settings().await?.copy_of.is_some() => {
                 let is_whole = is_only_locked(target, &notes).await?;
-                return target.unlock(None).await.map(|()| Promotion {
-                    progress: None,
-                    is_whole,
-                    has_refused_settings: false,
-                });
+                return target.unlock(None).await.map(|()| Promotion { is_whole, ..Promotion::default() });
             }
             (None, None) => Err(Error::Unfit("the target has no copy of exactly this prefix")),
             (Some(plan), _) if plan.note.state == State::Promoted => {
@@ -69,8 +67,9 @@ pub(crate) async fn promote_if<T: Transport>(
                 let is_whole = is_whole || is_only_locked(target, &notes).await?;
                 target.unlock(Some(plan.version)).await?;
                 let behind = |it: Progress| Progress { lag_seconds: lag_seconds(&plan), ..it };
-                let has_refused_settings = plan.note.has_refused_settings;
-                return Ok(Promotion { progress: notes.progress().map(behind), is_whole, has_refused_settings });
+                let Plan { has_refused_settings, lacks_unconfirmed, .. } = plan.note;
+                let (progress, is_whole) = (notes.progress().map(behind), is_whole && !has_refused_settings);
+                return Ok(Promotion { progress, is_whole, has_refused_settings, lacks_unconfirmed });
             }
             (Some(plan), _) if plan.note.state == State::Promoting => {
                 if generation.is_none() {
@@ -80,6 +79,7 @@ pub(crate) async fn promote_if<T: Transport>(
             }
             (Some(_), _) if unsealed == Unsealed::Refuse && has_much_staged(&notes) => Err(Error::MuchStaged),
             (Some(mut plan), _) => {
+                target.check_may_unlock().await?;
                 let installs_more = unsealed == Unsealed::Install;
                 let end = |plan: &mut Plan| {
                     plan.state = State::Promoting;
@@ -156,6 +156,7 @@ async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<P
             pieces_seen: plan.pieces_seen,
             took_over: plan.took_over,
             has_refused_settings: plan.has_refused_settings,
+            lacks_unconfirmed: plan.lacks_unconfirmed,
             ..Plan::new(plan.source, plan.generation, plan.round, plan.eras)
         };
     };

@@ -51,8 +51,9 @@ pub(crate) enum Step {
     Abandon,
 }
 
+/// Each write of a site's rules raises its floor. So with that, two mirrors in opposite directions would keep each other writing.
 fn digest(settings: &CopySettings) -> u64 {
-    hash_bytes(0, &json(settings))
+    hash_bytes(0, &json(&CopySettings { serial_floor: 0, ..settings.clone() }))
 }
 
 impl Rounds {
@@ -99,7 +100,10 @@ impl Rounds {
                 self.open = Some(round);
                 Ok(())
             }
-            Step::End => self.end(shared, notes, round).await,
+            Step::End => {
+                shared.may_be_sealing.set(true);
+                self.end(shared, notes, round).await.inspect(|()| shared.may_be_sealing.set(false))
+            }
             Step::Begin | Step::WriteSettings | Step::Abandon => Ok(()),
         }
     }
@@ -165,6 +169,15 @@ impl Rounds {
             if shared.now() >= deadline {
                 break;
             }
+            // A node of the source needs no round trips to here between its reads. One of release 0.7.0 refuses this.
+            if self.installed_seals.is_some()
+                && let Ok(Some((cut, settings))) = source.open_cut_with_settings().await
+            {
+                if source.installed_seals().await.as_ref() == Ok(&self.installed_seals) {
+                    return Ok((cut, settings));
+                }
+                source.close_cut(&cut.cursor).await;
+            }
         }
         Err(source.passing("its rules keep changing, or it is a copy itself and has not finished installing"))
     }
@@ -191,8 +204,12 @@ impl Rounds {
         if let Err(differs) = own.inherited.check_bucket_against(&wanted.inherited) {
             shared.tell(Event::Trouble(Error::BucketDiffers(differs)));
         }
+        if let Some(prefix) = &own.weakened_prefix {
+            shared.tell(Event::Trouble(Error::NeedsAdmin(prefix.clone())));
+        }
         let mut settings = (digest(&wanted), digest(&own));
-        if plan.note.settings != Some(settings) {
+        let is_above_floor = |part: &&Part| part.serial.unwrap_or(wanted.serial_floor) > own.serial_floor;
+        if plan.note.settings != Some(settings) || parts.iter().flatten().any(is_above_floor) {
             checked.due_settings = match target.write_ahead(&mut plan, &own, &wanted).await {
                 Err(Error::Refused { code, .. }) if code == "not_a_copy" => return Err(Error::Overtaken),
                 result => result?,
@@ -202,6 +219,7 @@ impl Rounds {
         let seal = Seal { round: number, gives: Some(SourceState::Cut(plan_point(&cut))), unix_ms: Some(unix_ms) };
         checked.installed_unix_ms = checked.seal.replace(seal).and_then(|last| last.unix_ms);
         (checked.settings, checked.base, checked.has_refused_settings) = (Some(settings), None, false);
+        checked.lacks_unconfirmed = wanted.lacks_unconfirmed;
         let has_stored = checked.staged_settings.take().is_some() || plan.note.due_settings.is_some();
         if let Some(starts) = layout::better_starts(&cut, &checked.starts) {
             (checked.generation, checked.starts) = (checked.generation + 1, starts);
@@ -245,6 +263,7 @@ async fn name<T: Transport>(
 ) -> Result<()> {
     let mut named = Plan { cut: Some(cut), ..plan.note.clone() };
     see(&mut named);
+    named.lacks_unconfirmed |= settings.is_some_and(|it| it.lacks_unconfirmed);
     if let Some(settings) = settings.filter(|it| named.only_removes || named.settings_seen != Some(content_digest(it)))
     {
         target.drop_stored(&named).await;

@@ -152,6 +152,13 @@ impl<T: Transport> Site<T> {
         self.take(&mut self.read(&span.start, &Read::Cut { span: span.clone(), stays_open: true }).await?)
     }
 
+    /// Of the prefix. `None` if they have changed beside each attempt.
+    pub(crate) async fn open_cut_with_settings(&self) -> Result<Option<(CutView, CopySettings)>> {
+        let mut body = self.read(&self.span().start, &Read::CutWithSettings(self.prefix.clone())).await?;
+        let Some(cut) = self.take(&mut body)? else { return Ok(None) };
+        Ok(Some((cut, serde_json::from_slice(&body).map_err(|error| self.passing(error))?)))
+    }
+
     pub(crate) async fn view_cut(&self, cursor: &Cursor, span: &Span) -> Result<CutView> {
         self.take(&mut self.read(&span.start, &Read::View(cursor.clone(), span.clone())).await?)
     }
@@ -305,7 +312,13 @@ impl<T: Transport> Site<T> {
         self.change_table(Method::PUT, "/v1/copy", json(&lock), notes.plan.as_ref().map(|plan| plan.version)).await
     }
 
+    /// The site refuses such an unlock too, but doesn't say why.
+    pub(crate) async fn check_may_unlock(&self) -> Result<()> {
+        self.settings().await?.weakened_prefix.map_or(Ok(()), |prefix| Err(Error::NeedsAdmin(prefix)))
+    }
+
     pub(crate) async fn unlock(&self, plan: Option<Version>) -> Result<()> {
+        self.check_may_unlock().await?;
         self.change_table(Method::DELETE, "/v1/copy", Bytes::new(), plan).await
     }
 

@@ -10,11 +10,24 @@ use oncekv_api::copy::{MAX_RECORD_BYTES, MAX_ROWS, Read, take_blob};
 use oncekv_types::{Content, CutView, WantedValue};
 use std::{
     collections::BTreeSet,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    time::Duration,
 };
 
 /// A row may be offered without its value, then as a delta, and then whole. Its base may need the same.
 const OFFERS: usize = 5;
+/// Values that a full target has refused are sent again no faster than this, which is 4 MB/s.
+const PAUSE_PER_KB: Duration = Duration::from_micros(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+/// The target has had no room for a value of this size. It finds that out only once it has the bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Pause {
+    least_bytes: u64,
+    until: Duration,
+    /// The install of a later seal may make room.
+    sealed: u64,
+}
 
 pub(crate) struct Transfer<'a, T> {
     pub shared: &'a Shared<T>,
@@ -22,9 +35,12 @@ pub(crate) struct Transfer<'a, T> {
     pub cut: &'a CutView,
     pub writer: &'a Writer<T>,
     pub round: u64,
+    pub sealed: u64,
     pub is_bulk: bool,
     /// Set before it sends any row.
     pub has_staged: &'a AtomicBool,
+    /// Raised to each row's [serial](oncekv_types::Row::rules), before that is sent.
+    pub serial: &'a AtomicU64,
     /// See [`Plan::only_removes`](oncekv_api::copy::Plan::only_removes).
     pub only_removes: bool,
     /// From then on it stages only what takes no room. Installing that may make some.
@@ -48,6 +64,34 @@ impl<T: Transport> Transfer<'_, T> {
         Ok(!self.is_full.load(Relaxed))
     }
 
+    /// It shares no bytes that the target has, or had. The caller has a job.
+    pub async fn stage_whole(&self, change: Change) -> Result<()> {
+        self.has_staged.store(true, Relaxed);
+        if !change.is_large {
+            self.stage_run(vec![Change { has_base: false, ..change }]).await?;
+        } else if self.stage_large(&change).await? == Outcome::Staged {
+            self.shared.count(|copied| copied.add(&change));
+        }
+        if self.is_full.load(Relaxed) { Err(Error::Full) } else { Ok(()) }
+    }
+
+    fn pause(&self) -> Option<Pause> {
+        self.shared.pause.get().filter(|pause| pause.sealed == self.sealed && self.shared.now() < pause.until)
+    }
+
+    fn may_have_room(&self, bytes: u64) -> bool {
+        let is_paused = self.pause().is_some_and(|pause| bytes >= pause.least_bytes);
+        !(self.is_full.fetch_or(is_paused, Relaxed) || is_paused)
+    }
+
+    fn note_refusal(&self, bytes: u64) {
+        let (now, pause) = (self.shared.now(), self.pause());
+        let until = pause.map_or(now, |it| it.until) + PAUSE_PER_KB * u32::try_from(bytes / 1000).unwrap_or(u32::MAX);
+        let least_bytes = pause.map_or(bytes, |it| it.least_bytes.min(bytes));
+        self.shared.pause.set(Some(Pause { least_bytes, until: until.min(now + LONGEST_PAUSE), sealed: self.sealed }));
+        self.is_full.store(true, Relaxed);
+    }
+
     async fn stage_run(&self, mut left: Vec<Change>) -> Result<()> {
         left.retain(|change| change.row.is_none() || !self.only_removes);
         for change in Vec::from_iter(left.extract_if(.., |change| change.is_present)) {
@@ -56,7 +100,7 @@ impl<T: Transport> Transfer<'_, T> {
             }
         }
         for _ in 0..OFFERS {
-            left.retain(|change| change.wanted_bytes().is_none() || !self.is_full.load(Relaxed));
+            left.retain(|change| change.wanted_bytes().is_none_or(|bytes| self.may_have_room(bytes)));
             if left.is_empty() {
                 return Ok(());
             }
@@ -67,6 +111,8 @@ impl<T: Transport> Transfer<'_, T> {
             };
             let rows = Vec::from_iter(left.iter().map(row));
             self.has_staged.store(true, Relaxed);
+            let serial = rows.iter().filter_map(|it| it.row.as_ref()?.rules).max();
+            self.serial.fetch_max(serial.map_or(0, u64::from), Relaxed);
             let outcomes = self.writer.stage(self.round, &rows, self.is_bulk).await?;
             let mut coming = BTreeSet::new();
             for ((change, row), outcome) in std::mem::take(&mut left).into_iter().zip(&rows).zip(outcomes) {
@@ -82,6 +128,7 @@ impl<T: Transport> Transfer<'_, T> {
                 self.shared.count(|copied| copied.sent_bytes += sent_bytes);
                 match outcome {
                     Outcome::Staged => self.shared.count(|copied| copied.add(&change)),
+                    Outcome::NoSpace if sent_bytes > 0 => self.note_refusal(change.bytes()),
                     Outcome::NoSpace => self.is_full.store(true, Relaxed),
                     Outcome::LacksBase => left.push(Change { has_base: coming.contains(&row.key), ..change }),
                     Outcome::LacksValue => {
@@ -122,13 +169,18 @@ impl<T: Transport> Transfer<'_, T> {
     }
 
     async fn stage_large(&self, change: &Change) -> Result<Outcome> {
-        if self.is_full.load(Relaxed) {
+        let size_bytes = change.row.as_ref().map_or(0, |row| row.size_bytes);
+        if !self.may_have_room(size_bytes) {
             return Ok(Outcome::NoSpace);
         }
         let position = change.key.row(change.order);
         let (value, chunks) = self.source.read_large(self.cut.locate(&position).1, &position).await?;
-        self.shared.count(|copied| copied.sent_bytes += change.row.as_ref().map_or(0, |row| row.size_bytes));
-        self.writer.stage_large(self.round, &offer(change), value, chunks, self.is_bulk).await
+        self.shared.count(|copied| copied.sent_bytes += size_bytes);
+        let outcome = self.writer.stage_large(self.round, &offer(change), value, chunks, self.is_bulk).await?;
+        if outcome == Outcome::NoSpace {
+            self.note_refusal(size_bytes);
+        }
+        Ok(outcome)
     }
 }
 

@@ -10,6 +10,7 @@ use crate::{
     mirror::Shared,
     promote::is_much_later,
     settings::content_digest,
+    stamps,
     transfer::Transfer,
     writer::{Claim, Writer},
 };
@@ -18,19 +19,19 @@ use oncekv_api::copy::{Backlog, Note, Noted, Notes, Part, Plan, RoundCut, State}
 use oncekv_types::{Cursor, CutView, Installing, Key, Point, Version};
 use std::{
     pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
 const BATCHES_AT_ONCE: usize = 16;
-/// Of a point in a part's note.
-const POINT_BYTES: usize = 16 << 10;
 
 pub(crate) struct Worker<T> {
     pub claim: Claim,
     writer: Writer<T>,
     /// The part may have staged rows that its note doesn't tell of, as an earlier worker's.
     has_staged: AtomicBool,
+    /// The greatest of the rows that it has staged.
+    serial: AtomicU64,
 }
 
 /// What a worker can do next.
@@ -47,7 +48,7 @@ impl<T: Transport> Worker<T> {
     pub fn new(shared: &Shared<T>, plan: &Plan, number: u32) -> Self {
         let claim = Claim::Part { generation: plan.generation, number, process: shared.id };
         let writer = Writer::new(shared.target.clone(), plan.part_span(number, &shared.target.prefix), claim);
-        Self { claim, writer, has_staged: true.into() }
+        Self { claim, writer, has_staged: true.into(), serial: 0.into() }
     }
 
     /// The notes must have been read after its last step had ended.
@@ -116,7 +117,10 @@ impl<T: Transport> Worker<T> {
             }
             // The next round stages them. They can't change while they can't be read.
             let is_news = |settings| plan.settings_seen.is_some_and(|seen| seen != content_digest(&settings));
-            if !plan.only_removes && shared.source.settings().await.is_ok_and(is_news) {
+            if !plan.only_removes
+                && shared.source.settings().await.is_ok_and(is_news)
+                && !(part.backlog.is_some() && has_later_cut_been_named(shared).await?)
+            {
                 let error = shared.source.passing("its rules or buckets have just changed");
                 return self.pass(shared, plan, (part, version), Err(&error), None).await;
             }
@@ -142,6 +146,9 @@ impl<T: Transport> Worker<T> {
         if cut.is_ok() && is_much_later(plan.round, plan) && !is_much_later(part.staged, plan) {
             version = Some(self.save(&Part { staged: plan.round, ..part.clone() }, version).await?);
         }
+        // A seal gives the target its source's floor, if any part may need that.
+        let is_covered = plan.sealed_point().is_some() && part.round <= plan.sealed();
+        let serial = part.serial.or(is_covered.then_some(0)).filter(|_| !self.has_staged.load(Relaxed));
         (part.round, part.is_whole) = (plan.round, false);
         let result = match cut {
             Err(error) => Err(error.clone()),
@@ -152,6 +159,7 @@ impl<T: Transport> Worker<T> {
             Ok(cut) => self.advance(shared, plan, &mut part, cut, budget).await,
         };
         self.writer.settle().await?;
+        part.serial = serial.map(|earlier| earlier.max(self.serial.load(Relaxed)));
         if self.has_staged.load(Relaxed) {
             part.staged = plan.round;
         }
@@ -168,17 +176,22 @@ impl<T: Transport> Worker<T> {
         cut: &CutView,
         budget: Option<Duration>,
     ) -> Result<()> {
-        let (span, point) = (&self.writer.span, cut.point().fitted_to(POINT_BYTES));
-        let since = part.since.as_ref().or(plan.sealed_point()).filter(|since| since.has_tombstones_in(&cut.ranges));
+        let (span, (point, stamps)) = (&self.writer.span, stamps::fitted(cut.point(), &cut.ranges));
+        let own = part
+            .since
+            .as_ref()
+            .map(|since| stamps::restored(since, part.stamps.as_deref().unwrap_or_default(), &cut.ranges));
+        let since = own.as_ref().or(plan.sealed_point()).filter(|since| since.has_tombstones_in(&cut.ranges));
         let start = part.backlog.as_ref().map_or(&span.start, |backlog| &backlog.from).clone();
-        let (mut reached, time) = (start.clone(), budget.unwrap_or(shared.pace.budget));
-        let result = self.stage(shared, plan, cut, since, time, &mut reached).await;
+        let mut reached = start.clone();
+        let result = self.stage(shared, plan, cut, since, budget, &mut reached).await;
         part.seen = Some(point.clone());
         if reached > start {
-            let began = part.backlog.take().map_or(point, |backlog| backlog.began);
+            let stamps = Some(stamps).filter(|it| !it.is_empty());
+            let (began, stamps) = part.backlog.take().map_or((point, stamps), |it| (it.began, it.stamps));
             match reached < span.end {
-                true => part.backlog = Some(Backlog { from: reached, began }),
-                false => (part.since, part.is_whole) = (Some(began), budget.is_some()),
+                true => part.backlog = Some(Backlog { from: reached, began, stamps }),
+                false => (part.since, part.stamps, part.is_whole) = (Some(began), stamps, budget.is_some()),
             }
         }
         result
@@ -188,10 +201,10 @@ impl<T: Transport> Worker<T> {
     async fn stage(
         &self,
         shared: &Shared<T>,
-        &Plan { round, only_removes, .. }: &Plan,
+        plan @ &Plan { round, only_removes, .. }: &Plan,
         cut: &CutView,
         since: Option<&Point>,
-        time: Duration,
+        budget: Option<Duration>,
         reached: &mut Key,
     ) -> Result<()> {
         let (is_bulk, writer, has_staged) = (since.is_none(), &self.writer, &self.has_staged);
@@ -203,12 +216,14 @@ impl<T: Transport> Worker<T> {
             cut,
             writer,
             round,
+            sealed: plan.sealed(),
             is_bulk,
             has_staged,
+            serial: &self.serial,
             only_removes,
             is_full: only_removes.into(),
         };
-        let deadline = source.transport.now() + time;
+        let deadline = source.transport.now() + budget.unwrap_or(shared.pace.budget);
         let changes = (Changes::new(source, cut, &target, span, since), true);
         let batches = stream::try_unfold(changes, async |(mut changes, is_first)| {
             let goes_on = is_first || source.transport.now() < deadline || transfer.is_full.load(Relaxed);
@@ -229,8 +244,25 @@ impl<T: Transport> Worker<T> {
             }
             if has_room { Ok(()) } else { Err(Error::Full) }
         };
-        target.during(work).await
+        target.during(work).await?;
+        if budget.is_some() && *reached >= writer.span.end {
+            transfer.resend_unreadable().await;
+        }
+        Ok(())
     }
+}
+
+/// Waits for a round that stages the source's settings from after this call. No round waits for a part with a backlog.
+async fn has_later_cut_been_named<T: Transport>(shared: &Shared<T>) -> Result<bool> {
+    let (mut first_round, deadline) = (None, shared.now() + shared.pace.patience);
+    while shared.now() < deadline {
+        let plan = shared.target.notes().await?.plan.ok_or(Error::Overtaken)?.note;
+        if plan.round > *first_round.get_or_insert(plan.round) && matches!(plan.cut, Some(RoundCut::Open { .. })) {
+            return Ok(!plan.only_removes);
+        }
+        shared.sleep(shared.pace.round / 2).await;
+    }
+    Ok(false)
 }
 
 /// The part has staged rows of a cut that is later than any round's, and that the source has gone back on.

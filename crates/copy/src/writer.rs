@@ -177,7 +177,7 @@ impl<T: Transport> Writer<T> {
         }
     }
 
-    /// The chunks have the sizes of the value's parts, and then its bytes. It makes one attempt.
+    /// The chunks have the sizes of the value's parts, and then its bytes. It sends them once.
     pub async fn stage_large(
         &self,
         round: u64,
@@ -186,12 +186,25 @@ impl<T: Transport> Writer<T> {
         chunks: Chunks,
         is_bulk: bool,
     ) -> Result<Outcome> {
-        let (site, ticket) = (self.site.as_bulk(is_bulk), self.ticket(None).await?);
+        let (site, mut ticket) = (self.site.as_bulk(is_bulk), self.ticket(None).await?);
         let size_bytes = row.row.as_ref().expect("a removal has no value").size_bytes;
-        let head = Records::of(&StageLarge { key: row.key.clone(), stage: ticket.stage(round, row), value });
+        let id = Some(site.transport.random());
+        let record = |ticket: &Ticket| StageLarge { key: row.key.clone(), stage: ticket.stage(round, row), value, id };
+        let head = Records::of(&record(&ticket));
         let rest = Some((size_bytes + u64::from(value.parts) * size_of::<u64>() as u64, chunks));
         let request = Request { rest, ..site.request_for_rows(Method::PUT, "/v1/copy/value", &row.key, head) };
-        let answer = self.send(request, &[&row.key]).await?.remove(0);
+        let mut answer = self.send(request, &[&row.key]).await?.remove(0);
+        // A fence holds for a whole range, so any other copy there may have set one while the bytes travelled.
+        for tries in 0..TRIES {
+            if answer != Staged::Kept {
+                break;
+            }
+            site.transport.sleep(FIRST_PAUSE * tries).await;
+            ticket = self.ticket(Some(&ticket)).await?;
+            let body = Records::of(&Change::StageKept(record(&ticket).into()));
+            let request = site.request_for_rows(Method::POST, "/v1/copy/write", &row.key, body);
+            answer = self.send(request, &[&row.key]).await?.remove(0);
+        }
         if answer == Staged::Refused(MirrorRefusal::Stale) {
             self.ticket(Some(&ticket)).await?;
         }
@@ -275,7 +288,7 @@ fn outcome(answer: Staged) -> Result<Outcome, String> {
         Staged::Refused(MirrorRefusal::LacksValue) => Ok(Outcome::LacksValue),
         Staged::Refused(MirrorRefusal::LacksBase) => Ok(Outcome::LacksBase),
         Staged::NoSpace => Ok(Outcome::NoSpace),
-        Staged::Refused(MirrorRefusal::Stale) => Err("it has been fenced".into()),
+        Staged::Refused(MirrorRefusal::Stale) | Staged::Kept => Err("it has been fenced".into()),
         Staged::Refused(_) => Err("its bytes don't give its value".into()),
         Staged::Unknown => Err("no answer came in time".into()),
         Staged::Failed(why) => Err(why),

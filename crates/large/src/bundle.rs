@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_gate::{Caller, Download, Reservation};
 use oncekv_types::{Attributes, Condition, Error, Guard, Item, Key, ScanEntry, Span, Value, Version, format};
-use std::{collections::BTreeMap, future::poll_fn, pin::pin, task::Poll, time::Duration};
+use std::{collections::BTreeMap, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 use tokio::time::Instant;
 
 /// No manifest is handed to the store later than this after its bundle was prepared.
@@ -52,7 +52,7 @@ impl Draft {
             caller,
             bundle,
             manifest,
-            draft: Some(self),
+            draft: Some(self.into()),
             is_unhurried: false,
         })))
     }
@@ -80,11 +80,29 @@ struct Pieces {
     caller: Caller,
     bundle: BundleId,
     manifest: Manifest,
-    draft: Option<Draft>,
+    draft: Option<Arc<Draft>>,
     is_unhurried: bool,
 }
 
+/// The pieces of a [`Staged`] value, for a later request to commit if that one's write is refused. They stay as long as this does.
+#[derive(Clone)]
+pub struct KeptPieces(Arc<Draft>, Manifest);
+
+impl KeptPieces {
+    pub fn staged(self, large: &Large) -> Staged {
+        let (store, caller, Self(draft, manifest)) = (large.store.clone(), large.caller.clone(), self);
+        let (bundle, draft) = (draft.bundle, Some(draft));
+        Staged(Stage::Pieces(Box::new(Pieces { store, caller, bundle, manifest, draft, is_unhurried: false })))
+    }
+}
+
 impl Staged {
+    /// `None` unless it is a single put's, and has pieces.
+    pub fn keep(&self) -> Option<KeptPieces> {
+        let Stage::Pieces(pieces) = &self.0 else { return None };
+        Some(KeptPieces(pieces.draft.clone()?, pieces.manifest.clone()))
+    }
+
     pub fn whole(value: Value) -> Self {
         Self(Stage::Whole { value, _reservation: None })
     }

@@ -43,7 +43,7 @@ mod write;
 pub use attempts::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN};
 pub use audit::{Audit, AuditStep, Finding};
 pub use body::{Body, Digest, ReceiveError};
-pub use bundle::{CommitError, Preparation, Staged};
+pub use bundle::{CommitError, KeptPieces, Preparation, Staged};
 pub use claims::{ClaimError, Claims, DIGEST_HEADERS, claimed};
 pub use cohorts::Cohort;
 pub use collect::start_collecting;

@@ -37,6 +37,9 @@ pub struct PrefixRules {
     /// Format 7. A promotion has set the `rule`, which the prefix inherited at its source. So it acts as a shorter prefix's would, and a copy inherits it too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_inherited: bool,
+    /// A copy that no admin has run has set the `rule`, so an owner's later one may weaken it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_owner_s: bool,
 }
 
 /// Makes a prefix a copy of keys that are written elsewhere. No client may change it, and no rule is carried out there.
@@ -50,6 +53,9 @@ pub struct CopyLock {
     /// If a switch has locked its source: the [eras](crate::Point::eras) of that site's notes at the time.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub switch_eras: Option<u64>,
+    /// If an owner has given it its rules: what those of admins kept, by their prefixes, where that is no longer so.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub admins_kept: Option<BTreeMap<String, Option<History>>>,
 }
 
 /// One with neither part exempts its keys from the rule of a shorter prefix.
@@ -386,7 +392,7 @@ impl PrefixRules {
 
     /// As an admin does.
     pub fn set_rule(&mut self, rule: Option<Rule>) {
-        (self.rule, self.is_inherited) = (rule, false);
+        (self.rule, self.is_inherited, self.is_owner_s) = (rule, false, false);
     }
 
     /// Without what has a meaning only in this cluster.
@@ -395,7 +401,7 @@ impl PrefixRules {
         if self.is_inherited && self.is_versioned() {
             self.rule.iter_mut().flat_map(|rule| &mut rule.history).for_each(|history| history.for_s = None);
         }
-        Self { copy: None, serial_offset: None, ..self }
+        Self { copy: None, serial_offset: None, is_owner_s: false, ..self }
     }
 
     /// For a cluster whose values have no serials from this one. Its expiry then goes by their dates.

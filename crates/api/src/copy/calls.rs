@@ -74,6 +74,9 @@ pub enum Read {
         #[n(2)]
         checked: Option<(Version, u64)>,
     },
+    /// Any [`oncekv_types::CutView`] of this prefix beside which its settings stood still, and then those, as JSON.
+    #[n(9)]
+    CutWithSettings(#[n(0)] String),
 }
 
 /// Whether a large value has all its pieces.
@@ -121,6 +124,9 @@ pub enum Change {
         #[n(1)]
         known_unix_ms: u64,
     },
+    /// Stages a large value that has been [kept](Staged::Kept), with a new ticket. It answers with a [`Staged`].
+    #[n(5)]
+    StageKept(#[n(0)] Box<StageLarge>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode, CborLen)]
@@ -184,6 +190,9 @@ pub struct StageLarge {
     pub stage: Stage,
     #[n(2)]
     pub value: LargeValue,
+    /// By which it may be [kept](Staged::Kept).
+    #[n(3)]
+    pub id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
@@ -201,6 +210,9 @@ pub enum Staged {
     /// Perhaps applied, now or later.
     #[n(4)]
     Unknown,
+    /// Its ticket is stale, and this node keeps the value's pieces for some seconds.
+    #[n(5)]
+    Kept,
 }
 
 /// A body that is being written.

@@ -122,9 +122,13 @@ pub struct Plan {
     /// The target had no room to stage the source's settings. So only removals may be staged, which suit any.
     #[cbor(n(20), default, skip_if = "format::is_default")]
     pub only_removes: bool,
-    /// The target has refused the settings of its seal, and has been given some that delete and publish nothing.
+    /// The target has refused the settings of its seal. It has some that delete and publish nothing, or if the seal has only
+    /// removed rows, the earlier ones.
     #[cbor(n(21), default, skip_if = "format::is_default")]
     pub has_refused_settings: bool,
+    /// As in [the source's settings](super::CopySettings::lacks_unconfirmed), at its last seal or since.
+    #[cbor(n(22), default, skip_if = "format::is_default")]
+    pub lacks_unconfirmed: bool,
 }
 
 /// What shows whether `recover` has been at the ranges that have the pieces of large values. They lie apart from any prefix.
@@ -263,7 +267,16 @@ pub struct Part {
     pub seen: Option<Point>,
     #[n(10)]
     pub backlog: Option<Backlog>,
+    /// Those of `since`, if that had to be fitted.
+    #[n(11)]
+    pub stamps: Option<Vec<RangeStamp>>,
+    /// No row that it has staged has a greater [serial](oncekv_types::Row::rules), unless a seal has allowed for that.
+    #[n(12)]
+    pub serial: Option<u64>,
 }
+
+/// A digest of a range's first key, and its stamp in a point. A list of them is in key order.
+pub type RangeStamp = (u64, Stamp);
 
 /// What is left of a pass that was too long for one cut.
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
@@ -273,6 +286,9 @@ pub struct Backlog {
     /// Of its first cut.
     #[n(1)]
     pub began: Point,
+    /// As in [`Part::stamps`].
+    #[n(2)]
+    pub stamps: Option<Vec<RangeStamp>>,
 }
 
 impl Note {
@@ -392,6 +408,7 @@ impl Plan {
             took_over: None,
             only_removes: false,
             has_refused_settings: false,
+            lacks_unconfirmed: false,
         }
     }
 

@@ -15,6 +15,7 @@ pub(crate) use lock::is_mark;
 
 use crate::{
     bucket::bucket_and_path,
+    probe::may_have_any,
     restore,
     site::site,
     threads::{self, run_blocking, wait},
@@ -172,7 +173,9 @@ impl Options {
             lock::add_bucket(&mut settings, name, versioning, began_unix_ms);
             threads::retrying_as("trying again", || Ok(wait(feed.seal(mark.clone(), Some(&settings)))?))?;
             let (rules, bar) = (restore::in_force(&prefix, &settings), progress(rounds::PROGRESS));
+            let may_have_unreadable = self.verify || may_have_any(&wait(cluster.client.status())?);
             let transfer = Transfer {
+                reader: may_have_unreadable.then_some(&site),
                 options: self,
                 source,
                 has_versions: versioning.is_some(),

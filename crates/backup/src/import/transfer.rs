@@ -16,7 +16,7 @@ use indicatif::ProgressBar;
 use oncekv_api::copy::MAX_ROWS;
 use oncekv_client::{Client, MAX_OBJECT_BYTES};
 use oncekv_command::output::{counted, warn};
-use oncekv_copy::{Feed, ListedRow, StagedRow};
+use oncekv_copy::{Feed, ListedRow, Site, StagedRow};
 use oncekv_types::{
     Content, FirstWritten, GivenDate, Key, MAX_VALUE_BYTES, Order, PART_SIZES, Row, Rules, S3_ETAG, Value, Version,
     checksum_after, format,
@@ -67,6 +67,8 @@ pub struct Transfer<'a> {
     pub source: Arc<Source>,
     pub has_versions: bool,
     pub client: &'a Client,
+    /// Set if a node has to read each value that is here already. A row outlives the bytes that a dead drive has taken.
+    pub reader: Option<&'a Site<Http>>,
     /// Those that will hold for the bucket.
     pub rules: Rules,
     pub bar: ProgressBar,
@@ -146,7 +148,10 @@ impl Transfer<'_> {
 
     /// Whether the row may stay as it is.
     async fn is_sound(&self, feed: &Feed<Http>, name: &str, listed: &Listed, own: &ListedRow) -> Result<bool> {
-        let is_whole = feed.is_whole(own).await?;
+        let is_whole = match self.reader.filter(|_| !listed.is_marker) {
+            Some(site) => site.can_read(&own.key, own.order).await?,
+            None => feed.is_whole(own).await?,
+        };
         // The run that unlocks the bucket is the last that can bring a change.
         if !is_whole || (self.options.standby && !self.options.verify) || listed.is_marker {
             return Ok(is_whole);

@@ -103,7 +103,7 @@ fn command(target: &Cluster, from: &str, words: &str) -> Command {
     command
 }
 
-fn import(target: &Cluster, from: &str, words: &str) -> Ran {
+pub fn import(target: &Cluster, from: &str, words: &str) -> Ran {
     command(target, from, words).output().unwrap().into()
 }
 

@@ -3,7 +3,8 @@
 use crate::{
     harness::{Cluster, until},
     http::kv,
-    mirror::mirror,
+    import::import,
+    mirror::{Running, mirror},
     restored_histories::{back_up, sites},
 };
 use oncekv_types::MAX_VALUE_BYTES;
@@ -25,9 +26,17 @@ fn value(number: usize, draft: u64) -> Vec<u8> {
 }
 
 fn load(site: &Cluster, draft: u64) {
+    load_and_copy(site, draft, || {});
+}
+
+/// A copy sends values side by side. So the first two go ahead, and are the first to move to its drive too.
+fn load_and_copy(site: &Cluster, draft: u64, copy: impl Fn()) {
     for number in 0..KEYS {
         let (path, value) = (kv(&key(number)), value(number, draft));
         until("the put is taken", || site.node(1).send("PUT", &path, &[], &value).status < 300);
+        if [1, KEYS - 1].contains(&number) {
+            copy();
+        }
     }
 }
 
@@ -103,17 +112,49 @@ fn a_backup_names_the_unreadable_versions_that_stop_it() {
 }
 
 #[test]
-fn no_mirror_calls_a_target_caught_up_or_switches_to_it_while_it_has_unreadable_values() {
+fn a_mirror_sends_the_values_and_versions_again_that_its_target_has_lost() {
     let ([source], mut target) = (sites(), Cluster::start(SMALL));
-    load(&source, 0);
-    mirror(&source, &target, "--once").text();
+    source.run("rule set --all --history").text();
+    load_and_copy(&source, 0, || _ = mirror(&source, &target, "--once").text());
     replace_drive(&mut target);
-    mirror(&source, &target, "--switch").fails_with("nothing was switched");
+    // The lost value becomes a kept version.
+    source.node(1).put(&key(1), "later");
+    source.node(1).put(&key(1), value(1, 0));
+    let promotion = mirror(&source, &target, "--promote");
+    assert!(promotion.err.contains("can't read") && promotion.ok, "{}", promotion.err);
+    mirror(&source, &target, "--once --resume").text();
+    check(&target, 0);
+    back_up(&target, "1.tar");
+}
+
+#[test]
+fn a_running_mirror_sends_them_unasked() {
+    let ([source], mut target) = (sites(), Cluster::start(SMALL));
+    load_and_copy(&source, 0, || _ = mirror(&source, &target, "--once").text());
+    replace_drive(&mut target);
+    until("the status counts them", || String::from_utf8_lossy(&target.run("status").out).contains("No intact copy"));
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("they are back", || target.run("backup '' 1.tar --timeout 1s").ok);
+    check(&target, 0);
+}
+
+#[test]
+fn no_mirror_calls_a_target_caught_up_or_switches_to_it_while_it_has_unreadable_values() {
+    let [mut source, mut target] = [(); 2].map(|()| Cluster::start(SMALL));
+    load_and_copy(&source, 0, || _ = mirror(&source, &target, "--once").text());
+    [&mut source, &mut target].into_iter().for_each(replace_drive);
+    mirror(&source, &target, "--switch --timeout 1s").fails_with("nothing was switched");
     source.node(1).put("unlocked", "1");
-    let ran = source.run(&format!("mirror '' --to {} --once", target.endpoint()));
-    ran.fails_with(r#"of "docs/01""#);
-    mirror(&source, &target, "--promote").text();
-    destroy_named(&target, &ran.err);
-    mirror(&source, &target, "--once --resume --overwrite --yes").text();
+    mirror(&source, &target, "--once --timeout 1s").fails_with("docs/01");
+}
+
+#[test]
+fn a_later_import_copies_the_values_again_that_the_cluster_has_lost() {
+    let ([source], mut target) = (sites(), Cluster::start(SMALL));
+    crate::copied_rules::bucket(&source, "PUT");
+    let from = format!("http://127.0.0.1:{}", source.node(1).s3_port());
+    load_and_copy(&source, 0, || _ = import(&target, &from, "--standby").text());
+    replace_drive(&mut target);
+    import(&target, &from, "").text();
     check(&target, 0);
 }

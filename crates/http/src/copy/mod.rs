@@ -1,11 +1,14 @@
 //! What mirrors and restores ask of a copy and its source.
 
 mod earlier;
+mod kept;
 mod notes;
 mod read;
 mod settings;
 mod turns;
 mod write;
+
+pub(crate) use kept::KeptValues;
 
 use crate::{
     body::{self, Reply},

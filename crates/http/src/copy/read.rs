@@ -22,6 +22,8 @@ use oncekv_types::{
 const PAGE_BYTES: usize = 1 << 20;
 /// Far more than that of the most parts.
 const MAX_MANIFEST_BYTES: u32 = 1 << 20;
+/// Each holds the prefix's commits for a moment.
+const CUTS_FOR_SETTINGS: usize = 4;
 
 async fn cut(call: &Call, request: CutRequest) -> Result<Box<CutView>, Error> {
     match call.service.call(Request::Cut(request)).await? {
@@ -54,6 +56,11 @@ impl Api {
                     let _or_it_expires = call.service.call(Request::CloseScan(view.cursor.clone())).await;
                 }
                 Ok(records(Records::of(&view)))
+            }
+            Read::CutWithSettings(prefix) => {
+                let make = async || self.cut_with_settings(call, &prefix).await;
+                let (bytes, share) = self.gate.counted(call.caller(), make, Bytes::len).await?;
+                Ok(body::text(RECORDS, share.into_iter().fold(bytes, |bytes, share| share.hold(bytes))))
             }
             Read::View(cursor, span) => {
                 check_span(call, &span)?;
@@ -91,6 +98,24 @@ impl Api {
                 Ok(records(Records::of(&Recoveries::of(&view.ranges))))
             }
         }
+    }
+
+    async fn cut_with_settings(&self, call: &Call, prefix: &str) -> Result<Bytes, Failure> {
+        let span = Span::prefix(Key::new(Space::User, prefix));
+        check_span(call, &span)?;
+        let read = async || {
+            Ok::<_, Failure>(serde_json::to_vec(&self.read_settings(call, prefix).await?).expect("it has text keys"))
+        };
+        let mut before = read().await?;
+        for _ in 0..CUTS_FOR_SETTINGS {
+            let (view, after) = (cut(call, CutRequest::Open(span.clone())).await?, read().await?);
+            if after == before {
+                return Ok([&*Bytes::from(Records::of(&Some(view))), &after].concat().into());
+            }
+            let _or_it_expires = call.service.call(Request::CloseScan(view.cursor)).await;
+            before = after;
+        }
+        Ok(Records::of(&None::<CutView>).into())
     }
 
     async fn list_rows(&self, call: &Call, snapshot: SnapshotId, selections: Vec<Selection>) -> Result<Reply, Failure> {

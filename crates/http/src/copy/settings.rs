@@ -7,7 +7,7 @@ use crate::{
     receive,
 };
 use http::StatusCode;
-use oncekv_access::CopiedRules;
+use oncekv_access::{CopiedRules, Role};
 use oncekv_api::copy::{CopySettings, Lock};
 use oncekv_gate::Upload;
 use oncekv_service::Service;
@@ -17,29 +17,34 @@ use std::sync::Arc;
 impl Api {
     pub(crate) async fn copy_settings(&self, mut call: Call) -> Result<Reply, Failure> {
         let prefix = call.only_prefix()?;
-        let read = async || {
-            let ((rules, lock), are_unconfirmed) = self.read_rules(&call, self.access.rules_to_copy(&prefix)).await?;
-            let CopiedRules { within: mut rules, inherited, serial_floor } = rules;
-            let mut inherited = inherited.unwrap_or_default();
-            // `recover` may have brought back one that was removed or lengthened.
-            let mut lacks_unconfirmed = false;
-            for rules in rules.values_mut().chain([&mut inherited]).filter(|_| are_unconfirmed) {
-                lacks_unconfirmed |= std::mem::replace(rules, rules.clone().harmless()) != *rules;
-            }
-            let buckets = self.buckets.export_for(&call.grant, &prefix).await?;
-            let (copy_of, switch_eras) = lock.map_or((None, None), |lock| (Some(lock.source), lock.switch_eras));
-            Ok(CopySettings {
-                rules,
-                inherited,
-                inherits_here: false,
-                lacks_unconfirmed,
-                serial_floor,
-                buckets,
-                copy_of,
-                switch_eras,
-            })
-        };
-        self.counted_json(&call, read).await
+        self.counted_json(&call, async || self.read_settings(&call, &prefix).await).await
+    }
+
+    pub(super) async fn read_settings(
+        &self,
+        call: &Call,
+        prefix: &str,
+    ) -> Result<CopySettings<Box<RawValue>>, Failure> {
+        let ((rules, lock), are_unconfirmed) = self.read_rules(call, self.access.rules_to_copy(prefix)).await?;
+        let CopiedRules { within: mut rules, inherited, serial_floor } = rules;
+        let mut inherited = inherited.unwrap_or_default();
+        // `recover` may have brought back one that was removed or lengthened.
+        let mut lacks_unconfirmed = false;
+        for rules in rules.values_mut().chain([&mut inherited]).filter(|_| are_unconfirmed) {
+            lacks_unconfirmed |= std::mem::replace(rules, rules.clone().harmless()) != *rules;
+        }
+        let (lock, weakened_prefix) = lock.unzip();
+        Ok(CopySettings {
+            rules,
+            inherited,
+            inherits_here: false,
+            lacks_unconfirmed,
+            serial_floor,
+            buckets: self.buckets.export_for(&call.grant, prefix).await?,
+            switch_eras: lock.as_ref().and_then(|lock| lock.switch_eras),
+            copy_of: lock.map(|lock| lock.source),
+            weakened_prefix: weakened_prefix.flatten().filter(|_| call.grant.require(Role::Admin).is_err()),
+        })
     }
 
     pub(crate) async fn lock_copy(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
@@ -47,7 +52,7 @@ impl Api {
         let Lock { source, switch_eras } = self.read_json(&call, upload).await?;
         self.access.lock_copy(&*through, &call.grant, &prefix, &source, switch_eras).await?;
         self.rewrite_buckets(through).await?;
-        super::turns::end_turns(&call, &prefix).await?;
+        self.end_turns(&call, &prefix).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 
@@ -69,7 +74,7 @@ impl Api {
     pub(crate) async fn unlock_copy(&self, mut call: Call) -> Result<Reply, Failure> {
         let (prefix, through) = self.admit_to_copy(&mut call).await?;
         self.rewrite_buckets(through.clone()).await?;
-        self.access.unlock_copy(&*through, &prefix).await?;
+        self.access.unlock_copy(&*through, &call.grant, &prefix).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 

@@ -11,7 +11,7 @@ use oncekv_api::{
     copy::{Change, MAX_RECORD_BYTES, Records, StageLarge, Staged, record_bytes, take_blob},
 };
 use oncekv_gate::{Upload, UploadError, WRITE_BYTES};
-use oncekv_large::{Body, Claims, MAX_LARGE_BYTES};
+use oncekv_large::{Body, Claims, Large, MAX_LARGE_BYTES};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
     ClusterTime, Condition, Content, Error, Install, Installed, Installing, Key, MAX_VALUE_BYTES, MirrorRefusal,
@@ -92,6 +92,7 @@ impl Api {
             Change::NoteBlind { span, known_unix_ms } => {
                 Records::of(&pass_ranges(call, span, |span| Request::NoteBlind { span, known_unix_ms }).await?)
             }
+            Change::StageKept(request) => Records::of(&self.stage_kept(call, *request).await?),
             Change::Turn { prefix, id, step } => Records::of(&self.step_turn(call, prefix, id, step).await?),
         }))
     }
@@ -126,11 +127,8 @@ impl Api {
             first.extend_from_slice(&chunk.map_err(UploadError::Broken)?);
         }
         let (head_bytes, mut first) = (record_bytes(&first).unwrap_or_default() as u64, first.freeze());
-        let StageLarge { key, stage, value } = take(&mut first)?;
-        check_row(call, &key, &stage, self.gate.cluster_time(self.service.now()))?;
-        let (parts, is_value) = (value.parts as usize, stage.order.is_none_or(|order| !order.is_marker));
-        let row = stage.row.clone().filter(|_| is_value && stage.content.is_none() && parts <= MAX_PARTS);
-        let row = row.ok_or_else(|| bad_body("this row has no large value"))?;
+        let request: StageLarge = take(&mut first)?;
+        let (key, parts, row) = (&request.key, request.value.parts as usize, self.large_row(call, &request)?);
         let rest_bytes = row.size_bytes.saturating_add((parts * size_of::<u64>()) as u64);
         if declared_bytes != head_bytes.checked_add(rest_bytes) {
             return Err(bad_body("the body must state its length, and have its row's size"));
@@ -138,9 +136,36 @@ impl Api {
         let rest = Body::new(stream::iter([Ok(first)]).chain(chunks), Some(rest_bytes), MAX_LARGE_BYTES)?;
         let (large, claims) = (self.large(call), Claims::of(&Default::default(), [])?);
         let (received, _) = match parts {
-            0 => large.watching(std::pin::pin!(large.receive(&key, rest, claims))).await?,
-            _ => Box::pin(large.watching(large.receive_runs(&key, parts, rest, claims))).await?,
+            0 => large.watching(std::pin::pin!(large.receive(key, rest, claims))).await?,
+            _ => Box::pin(large.watching(large.receive_runs(key, parts, rest, claims))).await?,
         };
+        Ok(records(Records::of(&self.commit_large(&large, received, row, request).await?)))
+    }
+
+    fn large_row(&self, call: &Call, StageLarge { key, stage, value, .. }: &StageLarge) -> Result<Row, Failure> {
+        check_row(call, key, stage, self.gate.cluster_time(self.service.now()))?;
+        let is_value = stage.order.is_none_or(|order| !order.is_marker) && stage.content.is_none();
+        let row = stage.row.clone().filter(|_| is_value && value.parts as usize <= MAX_PARTS);
+        row.ok_or_else(|| bad_body("this row has no large value"))
+    }
+
+    async fn stage_kept(&self, call: &Call, request: StageLarge) -> Result<Staged, Failure> {
+        let (large, row) = (self.large(call), self.large_row(call, &request)?);
+        match request.id.and_then(|id| self.kept_values.take(&(request.key.clone(), id))) {
+            Some(pieces) => self.commit_large(&large, pieces.staged(&large), row, request).await,
+            // Another node may have it.
+            None => Ok(Staged::Kept),
+        }
+    }
+
+    async fn commit_large(
+        &self,
+        large: &Large,
+        received: oncekv_large::Staged,
+        row: Row,
+        StageLarge { key, stage, value, id }: StageLarge,
+    ) -> Result<Staged, Failure> {
+        let pieces = received.keep();
         // Any but success lets its pieces go.
         let write = async |stored: Value, attributes, guard| {
             let checksum = oncekv_large::checksum_in(&attributes).unwrap_or(stored.fingerprint().checksum);
@@ -158,6 +183,10 @@ impl Api {
         };
         let (Ok(outcome) | Err(outcome)) =
             received.commit(row.attributes.clone(), write, |failed| *failed == Staged::Unknown).await?;
-        Ok(records(Records::of(&outcome)))
+        let Some((id, pieces)) = id.zip(pieces).filter(|_| outcome == Staged::Refused(MirrorRefusal::Stale)) else {
+            return Ok(outcome);
+        };
+        self.kept_values.add((key, id), pieces);
+        Ok(Staged::Kept)
     }
 }

@@ -196,9 +196,73 @@ fn an_expiry_that_recover_may_have_revived_is_copied_only_once_it_is_confirmed()
     assert!(rules(&target)["trash/"]["expire"].is_null());
     mirror(&source, &target, "--switch").fails_with("rule confirm");
     assert!(!is_locked(&source));
+    let promotion = mirror(&source, &target, "--promote");
+    assert!(promotion.ok && promotion.err.contains("had not confirmed its rules"), "{}", promotion.err);
     source.run("rule confirm").text();
-    mirror(&source, &target, "--once").text();
+    mirror(&source, &target, "--once --resume").text();
     assert_eq!(rules(&target), rules(&source));
-    mirror(&source, &target, "--switch").text();
+    assert_eq!(mirror(&source, &target, "--switch").json()["lacks_rules"], false);
     assert_eq!(rules(&target), rules(&source));
+}
+
+#[test]
+fn only_an_admin_promotes_an_owner_s_copy_that_keeps_less_than_an_admin_s_rule_did() {
+    let ([source], (target, admin)) = (sites(), Cluster::secured("--nodes 1"));
+    let as_admin = |words: &str| target.run(&format!("{words} --token-file {admin}"));
+    let made = as_admin("key create eve --role owner --prefix eve/ --json").json();
+    source.write("owner.key", made["token"].as_str().unwrap());
+    let run = |key: &str, options: &str| {
+        source.run(&format!("mirror eve/ --to {} --to-token-file {key} {options}", target.endpoint()))
+    };
+    // The target's admin does the first, and the source's the second.
+    for (own, theirs, needs_admin) in [
+        ("show", "set eve/a/ --history", false),
+        ("show", "remove eve/a/", false),
+        ("set eve/a/b/ --for 9d", "set eve/ --for 30d", false),
+        ("show", "set eve/ --for 8d", true),
+        ("show", "set eve/ --history", false),
+        ("show", "set eve/ --every 1h", true),
+        ("set --all --for 9d", "remove eve/", true),
+        ("show", "show", false),
+    ] {
+        as_admin(&format!("rule {own}")).text();
+        source.run(&format!("rule {theirs}")).text();
+        run("owner.key", "--once --resume").text();
+        if needs_admin {
+            ["--switch", "--promote"].iter().for_each(|it| run("owner.key", it).fails_with("needs an admin key"));
+            let headers = [("authorization", &*format!("Bearer {}", source.read("owner.key")))];
+            assert_eq!(crate::http::exchange(target.port, "DELETE", "/v1/copy?prefix=eve/", &headers, b"").status, 403);
+        }
+        run(if needs_admin { &admin } else { "owner.key" }, "--promote").text();
+    }
+}
+
+#[test]
+fn opposite_mirrors_leave_the_rules_alone_until_a_value_comes_from_under_a_rule_that_they_have_missed() {
+    let [east, west] = sites();
+    let floor = |site: &Cluster| crate::locks::settings_of(site.node(1), "")["serial_floor"].as_u64().unwrap();
+    let start = |prefix, from: &Cluster, to: &Cluster| {
+        let mut command = from.command(&format!("mirror {prefix} --to {}", to.endpoint()));
+        Running(command.stdout(File::create(from.path("mirror.log")).unwrap()).spawn().unwrap())
+    };
+    let pass = |text: &str| {
+        for (key, from, to) in [("east/k", &east, &west), ("west/k", &west, &east)] {
+            put(from, key, text);
+            until("it has arrived", || values(to, [key]) == [text]);
+        }
+    };
+    let running = [start("east/", &east, &west), start("west/", &west, &east)];
+    ["1", "2"].into_iter().for_each(pass);
+    let before = [&east, &west].map(floor);
+    ["3", "4"].into_iter().for_each(pass);
+    assert_eq!([&east, &west].map(floor), before);
+
+    running[0].signal(Signal::STOP);
+    east.run("rule set east/ --expire 9d").text();
+    put(&east, "east/late", "1");
+    east.run("rule remove east/").text();
+    running[0].signal(Signal::CONT);
+    until("it has arrived", || values(&west, ["east/late"]) == ["1"]);
+    let serial = west.node(1).get("/v1/scan?prefix=east/late&modified_given=true").lines()[0]["rule_serial"].as_u64();
+    assert!(floor(&west) >= serial.unwrap());
 }

@@ -283,3 +283,99 @@ fn a_node_that_was_paused_while_a_bucket_was_locked_does_not_change_it() {
     kill_process(site.pid(3), Signal::CONT).unwrap();
     assert!(removal.join().unwrap() >= 400 && is_public(&site));
 }
+
+#[test]
+fn a_mirror_seals_although_a_rule_changes_within_each_of_its_round_trips() {
+    let ((relay, source), [target]) = (Relay::with_cluster(), sites());
+    put(&source, "key", "1");
+    let node = source.node(1);
+    at_each(&relay, " /v1/copy", move |number| {
+        node.send("PUT", "/v1/rules/tmp/", &[], format!(r#"{{"expire":"{number}d"}}"#).as_bytes());
+        Verdict::Pass
+    });
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("the key is installed", || values(&target, ["key"]) == ["1"]);
+}
+
+#[test]
+fn a_mirror_that_is_stopped_just_after_a_seal_installs_it_first() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    with_contract(&source);
+    let mut running = follow(&source, &target);
+    let (told, release) = hold_answer(&relay);
+    tidy_up(&source);
+    until("the settings are written", || told.try_recv().is_ok());
+    running.signal(Signal::TERM);
+    assert!(running.0.wait().unwrap().success());
+    drop(release);
+    target.run("backup '' 1.tar").text();
+
+    relay.set(|_| Verdict::Pass);
+    let mut running = follow(&source, &target);
+    mirror(&source, &target, "--once").text();
+    let (tell, told) = mpsc::channel();
+    let node = target.node(1);
+    at_each(&relay, WRITE, move |_| {
+        let mut seals = exchange(node.port, "GET", "/v1/copy/seals?prefix=", &[], b"").body.into();
+        let seals: Option<Vec<u64>> = oncekv_api::copy::take_record(&mut seals, usize::MAX).unwrap();
+        if seals.is_none() && tell.send(()).is_ok() { unavailable() } else { Verdict::Pass }
+    });
+    put(&source, "last", "1");
+    until("it is sealed", || told.try_recv().is_ok());
+    running.signal(Signal::TERM);
+    drop(told);
+    assert!(running.0.wait().unwrap().success());
+    target.run("backup '' 2.tar").text();
+    assert_equal(&source, &target);
+}
+
+#[test]
+fn a_full_standby_installs_an_increment_s_deletes_and_then_its_rules() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    let restore = |name| source.run(&format!("restore --standby {name} --endpoint {}", target.endpoint()));
+    with_contract(&source);
+    source.run("backup '' 0.tar").text();
+    restore("0.tar").text();
+    let node = target.node(1);
+    at_each(&relay, "PUT /v1/copy/notes?prefix=%00", move |_| match node.get(&kv("docs/salaries")).status {
+        200 => Verdict::Answer(507, json!({ "error": "no_space", "message": "by the test" })),
+        _ => Verdict::Pass,
+    });
+    remove(&source, "docs/salaries");
+    source.run("rule set tmp/ --expire 90d").text();
+    source.run("backup '' 1.tar --since 0.tar").text();
+    restore("1.tar").text();
+    assert_equal(&source, &target);
+    assert_eq!(promote(&target, "")["is_whole"], true);
+}
+
+#[test]
+fn a_large_value_is_sent_once_though_its_range_is_fenced_meanwhile() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    source.node(1).put("videos/1", vec![7; 17 << 20]);
+    source.run("backup '' 0.tar").text();
+    let port = target.port;
+    at_each(&relay, "PUT /v1/copy/value", move |number| {
+        // Each lock sets a fence.
+        assert_eq!(locks::lock(Node { port }, "accounts/").status, 204);
+        if number == 1 { Verdict::Pass } else { crate::restored_histories::refusal() }
+    });
+    source.run(&format!("restore 0.tar --prefix videos/ --endpoint {}", target.endpoint())).text();
+    assert_eq!(everything(&source), everything(&target));
+    target.run("verify").text();
+}
+
+#[test]
+fn a_large_value_that_a_full_target_has_refused_is_not_sent_again_at_once() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    put(&source, "a b c", "1");
+    let _running = follow(&source, &target);
+    let (tell, told) = mpsc::channel();
+    at_each(&relay, "PUT /v1/copy/value", move |_| {
+        tell.send(std::time::Instant::now()).unwrap();
+        Verdict::Answer(507, json!({ "error": "no_space", "message": "by the test" }))
+    });
+    source.node(1).put("large", vec![7; 17 << 20]);
+    let [first, second] = [(); 2].map(|()| told.recv_timeout(Duration::from_secs(60)).unwrap());
+    assert!(second - first > Duration::from_secs(4), "{:?}", second - first);
+}
