@@ -67,6 +67,10 @@ impl Findings {
             let problem = "Nothing expires by a rule, since `recover` may have undone changes of the rules";
             findings.add(problem.into(), Some(confirm.into()));
         }
+        if status.reasons().any(|reason| reason == oncekv_service::Reason::DisputedClocks) {
+            let problem = "No majority of the nodes' clocks agrees, so writes that start an expiry get 503";
+            findings.add(problem.into(), Some("check how each node keeps its time, such as by NTP".into()));
+        }
         if status.has_undone_rules() {
             let problem =
                 "Some ranges take no writes, since `recover` has undone a change of their rules or versioning";
