@@ -4,18 +4,17 @@ use oncekv_large::KeptPieces;
 use oncekv_types::Key;
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
     time::Duration,
 };
-use tokio::time::Instant;
 
 const KEPT_FOR: Duration = Duration::from_secs(10);
 
-/// By each one's key, and the id that its writer has chosen.
-type Values = BTreeMap<(Key, u64), (KeptPieces, Instant)>;
+/// By each one's key, and the id that its writer has chosen. A task owns each, as only one may let pieces go.
+type Values = BTreeMap<(Key, u64), Weak<KeptPieces>>;
 
-#[derive(Clone, Default)]
-pub(crate) struct KeptValues(Arc<Mutex<Values>>);
+#[derive(Default)]
+pub(crate) struct KeptValues(Mutex<Values>);
 
 impl KeptValues {
     fn all(&self) -> MutexGuard<'_, Values> {
@@ -23,15 +22,16 @@ impl KeptValues {
     }
 
     pub fn add(&self, name: (Key, u64), pieces: KeptPieces) {
-        let (values, until) = (self.clone(), Instant::now() + KEPT_FOR);
-        self.all().insert(name, (pieces, until));
+        let (mut all, pieces) = (self.all(), Arc::new(pieces));
+        all.retain(|_, pieces| pieces.strong_count() > 0);
+        all.insert(name, Arc::downgrade(&pieces));
         tokio::spawn(async move {
-            tokio::time::sleep_until(until).await;
-            values.all().retain(|_, value| value.1 > until);
+            tokio::time::sleep(KEPT_FOR).await;
+            drop(pieces);
         });
     }
 
     pub fn take(&self, name: &(Key, u64)) -> Option<KeptPieces> {
-        self.all().remove(name).map(|value| value.0)
+        self.all().remove(name)?.upgrade().as_deref().cloned()
     }
 }
