@@ -109,9 +109,7 @@ impl Checks {
                 env.store.unpin(pin);
                 env.store.secure_repairs()
             });
-            while this.cx.env(|env| env.store.checkpointed() < checkpoint) {
-                this.cx.tick().await;
-            }
+            this.cx.checkpoint(checkpoint).await;
             let ended = read.and_then(|()| this.update(id, |shown| shown.finished = true));
             this.cx.env(|env| env.waiters.on_news());
             ended.inspect_err(|_| this.results.with(|results| results.retain(|(other, _)| *other != id)))
@@ -142,12 +140,13 @@ impl Checks {
             }
         }
         while !progress.finished {
-            let step = move |view: &View| (digest_some(view, &mut span, &mut progress, limits), span, progress);
+            let step = move |view: &View| {
+                digest_some(view, &mut span, &mut progress, limits).map(|wanted| (wanted, span, progress))
+            };
             let wanted;
-            (wanted, span, progress) = self.cx.read_index(&view, step).await;
-            let wanted = wanted?;
+            (wanted, span, progress) = self.cx.read_index(&view, step).await?;
             let reading = self.cx.env(|env| env.store.is_pinned(pin).then(|| env.store.read_uncached(wanted)));
-            let values = self.cx.values(reading.ok_or(Error::ScanGone)?).await;
+            let values = self.cx.values(reading.ok_or(Error::ScanGone)?).await?;
             progress.damaged += values.iter().filter(|value| value.is_none()).count() as u64;
             self.update(id, |shown| *shown = CheckProgress { finished: false, ..progress })?;
         }

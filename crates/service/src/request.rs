@@ -140,6 +140,10 @@ pub enum Request {
         #[n(1)]
         step: crate::StrayStep,
     },
+    /// `Done` once it is known that no node keeps a large stray with any of these names, or with any name if there are none.
+    /// It asks others only after a forced recovery, and from format 8. It is never passed on.
+    #[n(181)]
+    RuleOutStrays(#[n(0)] Vec<Key>),
     /// As `Get`, with the value only if it fits. So the caller can set memory aside before it is read.
     #[n(12)]
     GetWithin {
@@ -207,6 +211,10 @@ pub enum Request {
         #[n(2)]
         #[serde(default, skip_serializing_if = "Option::is_none")]
         names_up_to: Option<oncekv_types::Stamp>,
+        /// It leaves the records of moves from a covered span, since they lead to names that are still to be erased. Release 0.7.0 ignores it.
+        #[cbor(n(3), default, skip_if = "is_unset")]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        keeps_moves: bool,
     },
     /// Format 7. `Moves`: the first of those to these targets, from `first` on and with old names before `end`.
     #[n(56)]
@@ -367,6 +375,7 @@ impl Request {
             | Self::Vouch { .. }
             | Self::SpreadForget(_)
             | Self::DirtyBundles(_)
+            | Self::RuleOutStrays(_)
             | Self::CleanBundles(_)
             | Self::Receipt { .. }
             | Self::Flush(_) => false,
@@ -435,9 +444,6 @@ pub enum Response {
     Setbacks(#[n(0)] Setbacks),
     #[n(180)]
     Strays(#[n(0)] crate::Strays),
-    /// A part of its value. The command gets this as JSON, in which a [`Value`] has no bytes.
-    #[n(181)]
-    StrayBytes(#[n(0)] Box<Item>, #[cbor(n(1), with = "minicbor::bytes")] Vec<u8>),
     #[n(30)]
     Table(#[n(0)] TableReport),
     #[n(50)]
@@ -458,6 +464,10 @@ pub enum Response {
         /// A move from the range may lack its record, and have left names up to then.
         #[n(3)]
         unrecorded_up_to: Option<oncekv_types::Stamp>,
+        /// Some of the values that it has taken may have come from a mirror or a restore. Release 0.7.0 doesn't say.
+        #[cbor(n(4), default, skip_if = "is_unset")]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_installed_values: bool,
     },
     #[n(70)]
     DirtyBundles(#[n(0)] oncekv_types::DirtyBundles),
@@ -603,4 +613,9 @@ pub trait Service: Send + Sync + 'static {
     ) -> std::pin::Pin<Box<dyn Future<Output = Answer> + Send>> {
         self.call(request)
     }
+}
+
+/// In a variant, the derived code passes a field by a second reference.
+fn is_unset(flag: &bool) -> bool {
+    !flag
 }

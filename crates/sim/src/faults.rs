@@ -113,6 +113,10 @@ pub fn stall(cluster: &mut Cluster, node: usize) {
     cluster.machines[node].stalled_until = cluster.now + duration(cluster);
 }
 
+pub fn hang_reads(cluster: &mut Cluster, node: usize) {
+    cluster.machines[node].reads_hang_until = cluster.now + duration(cluster);
+}
+
 pub fn slow_disk(cluster: &mut Cluster, node: usize) {
     cluster.machines[node].disk_time = ms(5)..ms(400);
     later(cluster, move |cluster| cluster.machines[node].disk_time = cluster.shape.disk_time.clone());
@@ -143,7 +147,7 @@ pub fn fill(cluster: &mut Cluster, node: usize) {
     machine.media().room_bytes = used_bytes + left_bytes;
     machine.may_fail = true;
     // As a leader it may act on that before any pong has said so.
-    cluster.readers.note_short_index(cluster.now + secs(8));
+    cluster.point_risks.note_short_index(cluster.now + secs(8));
     later(cluster, move |cluster| cluster.machines[node].restore_room());
 }
 

@@ -140,8 +140,8 @@ impl Store {
     }
 
     pub fn is_stalled(&self) -> bool {
-        let mut waits =
-            [self.log.waiting_since(), self.cleanup.blocked_since(), self.mark.probing_since()].into_iter().flatten();
+        let writes = [self.log.waiting_since(), self.cleanup.blocked_since(), self.mark.probing_since()];
+        let mut waits = writes.into_iter().chain([self.read_line.waiting_since()]).flatten();
         waits.any(|since| self.now - since > self.settings.stall_after) || self.takes_only_ballots()
     }
 
@@ -325,16 +325,6 @@ impl Store {
         self.items().replace(key, Some(old), None)
     }
 
-    /// For a record whose value may have been written anew under another key. A pin that keeps it is then in the way of that key's purge.
-    pub fn note_passed_on(&mut self, key: &Key, record: &Record) {
-        for slot in record.slots().filter(|_| self.mender.is_none()) {
-            for &extent in slot.place.extents() {
-                self.garbage.add_owner(extent);
-                self.garbage.bury_live(key, extent, slot.since_batch);
-            }
-        }
-    }
-
     /// Gives up a placed blob that no key will point at.
     pub fn discard(&mut self, place: Place) {
         self.garbage.bury(place.extents());
@@ -398,6 +388,11 @@ impl Store {
     /// For work that reads a snapshot of the index. It ends as [`crate::Finished::Worked`].
     pub fn start_work(&mut self, work: Work) -> JobId {
         self.jobs.start(Job::Work(work), Task::Work)
+    }
+
+    /// Of that which has yet to end.
+    pub fn oldest_work(&self) -> Option<JobId> {
+        self.jobs.oldest_of(Task::Work)
     }
 
     /// Drops memory that has so many pieces: off the loop, if that takes a while.
