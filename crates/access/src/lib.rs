@@ -13,6 +13,7 @@ mod copy;
 mod credentials;
 mod cursors;
 mod grant;
+mod histories;
 mod holder;
 mod locks;
 mod peers;
