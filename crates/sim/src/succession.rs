@@ -5,7 +5,6 @@
 //! Where several nodes were replaced in turn, all their predecessors come back together.
 
 use crate::{Cluster, Cut, Media, ms, secs};
-use oncekv_service::Health;
 
 #[derive(Clone, Copy)]
 enum Way {
