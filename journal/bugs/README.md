@@ -8,16 +8,20 @@
 - [Four of 100,000 seeds failed](last-failing-seeds.md)
 - [A test of the mirror waited for ever](mirror-test-hangs.md)
 - [Simulated hosts never looked for a peer that had moved](simulated-hosts-missed-a-moved-peer.md)
+- [The simulator took a version that a destruction had brought back for a loss](simulated-recovery-knew-no-destroyed-versions.md)
 - [A simulated `recover` at the second site waited for hours](simulated-recovery-waits-for-front-ends.md)
 - [The soak told only the first of its wrong answers, and excused too much](soak-hides-wrong-answers.md)
 - [Strangers could test names of buckets](strangers-can-test-names-of-buckets.md)
 - [A test of a slow retry stalled its own server](test-of-a-slow-retry-stalls-its-server.md)
+- [Several checks excused more than the manual does, and some tests passed without running](test-tools-excused-too-much.md)
 
 ## Mirrors
 
 - [A waiting rule made a mirror destroy the target's own history](bridge-hides-the-targets-own-rule.md)
 - [A busy move held up every key with the same bytes](busy-move-stalls-a-mirror.md)
 - [A chain that went on at a second site restored no kept version](chain-across-switch-loses-versions.md)
+- [A mirror sealed nothing while rules kept changing](changing-rules-stop-a-mirror.md)
+- [After a switch of sites, running clients failed and advised a second promotion](clients-never-follow-a-switch.md)
 - [A longer `for` made conflicts of versions that the target never had](false-conflicts-after-a-longer-for.md)
 - [One fast clock at the target made the mirror's lag read 0](fast-clock-hides-the-mirrors-lag.md)
 - [After a switch, a prefix's first rule never arrived](first-rule-after-a-switch-never-arrives.md)
@@ -25,6 +29,7 @@
 - [A mirror sends a large value to a full target again and again](full-target-is-sent-a-large-value-for-ever.md)
 - [A full target gets no deletes once a rule has changed at the source](full-target-stalls-after-a-new-rule.md)
 - [A lost site left moved documents with neither name](lost-site-leaves-moved-keys-nameless.md)
+- [With many ranges, an idle mirror sent values again and again](many-ranges-make-an-idle-mirror-resend.md)
 - [After `recover` of some ranges, each merge made a mirror diverge again](merge-after-recover-stops-a-mirror.md)
 - [A mirror that began in an outage exited, or copied nothing](mirror-begins-in-an-outage.md)
 - [A mirrored value had another id at the target](mirror-changes-ids.md)
@@ -82,6 +87,7 @@
 - [Slow notes hid the mirror's lag](slow-notes-hide-the-mirrors-lag.md)
 - [A switch that had stalled promoted a later copy, and locked the site in use](stalled-switch-promotes-a-later-mirror.md)
 - [After a switch and back, a standby could not get its history again](standby-loses-history-over-a-switch.md)
+- [A mirror that was stopped cleanly stopped its target's backups](stopped-mirror-stops-backups.md)
 - [After a switch, an expiry in a suspended bucket left the sites different](suspended-expiry-after-a-switch.md)
 - [A switch and a switch back destroy a versioned bucket's versions](switch-back-destroys-a-versioned-bucket-s-versions.md)
 - [After a switch back to a rebuilt site, each key became a conflict at its next change](switch-back-to-a-rebuilt-site.md)
@@ -113,9 +119,11 @@
 - [A chain passed its check, and restored half its keys](chain-passes-with-keys-missing.md)
 - [A chain restored as `null` a version that its source had since named](chain-restores-a-named-version-as-null.md)
 - [A backup that passed its check could not be restored](checked-backup-cannot-be-restored.md)
+- [A put with a date ahead makes a backup unrestorable](dated-put-makes-a-backup-unrestorable.md)
 - [A backup's last blocks passed `check-backup`](end-of-a-backup-passes-its-check.md)
 - [An expiry in a suspended bucket made a standby differ from its source](expiry-at-a-suspended-standby.md)
 - [Expiry cut a restored history short](expiry-during-restore.md)
+- [A full standby whose rules had changed couldn't end a restore](full-standby-cannot-end-a-restore.md)
 - [A chain that was interrupted and run again left a value in its history twice](interrupted-chain-doubles-a-value.md)
 - [A standby asked for the whole chain after an interrupted restore](interrupted-restore-asks-for-the-whole-chain.md)
 - [An interrupted restore keeps a deleted name through every purge](interrupted-restore-keeps-a-name-from-purge.md)
@@ -156,6 +164,7 @@
 - [A restore of 10,000 tiny parts was answered after 30 s](restored-parts-answered-late.md)
 - [A restore's rules deleted values](restored-rules-delete.md)
 - [Two restores at once took each other's staged rows](restores-drop-each-other-s-rows.md)
+- [Restores of other prefixes made a restore fail](restores-of-other-prefixes-fail-a-restore.md)
 - [A deleted bucket came back without its versioning](second-restore-leaves-a-bucket-unversioned.md)
 - [A second restore undid an admin's changes of the rules](second-restore-undoes-rule-changes.md)
 - [A slow backup's scan was closed as idle](slow-backup-taken-for-idle.md)
@@ -179,6 +188,7 @@
 - [A standby stopped at the limit of versions that its source was far from](standby-stops-at-version-limit.md)
 - [A standby's own expiry left a marker for good](standbys-expiry-leaves-a-marker.md)
 - [The sweep for stray lifecycles dropped a standby's versioning](sweep-drops-a-standbys-versioning.md)
+- [One user's tags make a backup unrestorable, and stop a mirror](tags-make-a-backup-unrestorable.md)
 - [A tar archive with a time before 1970 was refused, or dated 9999](tar-with-times-before-1970.md)
 - [An unreadable value stops the restore that would replace it](unreadable-value-stops-its-own-restore.md)
 - [Under history, an unreadable value stops all backups, and nothing names it](unreadable-version-stops-backups.md)
@@ -256,6 +266,7 @@
 - [A date that a client gave held for a later value, once that date had come](given-date-that-has-come.md)
 - [After `recover` in a half-upgraded cluster, the given-up nodes served again](given-up-old-release-nodes-serve.md)
 - [A pair that was wrongly given up erased its writes, if it had restarted](given-up-pair-restarts.md)
+- [An interrupted `recover` loses a moved large value](interrupted-recover-loses-a-moved-large-value.md)
 - [A plain power cut passed for a recovery](power-cut-passes-for-a-recovery.md)
 - [The preview of `recover` miscounted a restarted survivor's keys](preview-counts-too-few.md)
 - [`recover` refused its own code at an emptied node](previews-never-agree.md)
@@ -274,6 +285,7 @@
 - [`recover` gave up nodes that had answered it with an error](recover-guard-takes-errors-for-death.md)
 - [`recover` brought a revoked access key back, and didn't say that it might](recover-is-silent-on-revoked-keys.md)
 - [`recover` lost one of two values that had been moved to the same name](recover-leaves-two-values-for-one-name.md)
+- [`recover` loses a moved large value that a survivor has](recover-loses-a-moved-large-value.md)
 - [`recover` named, but lost, a value that had returned to an earlier name](recover-names-but-loses-a-value-that-returned-to-a-name.md)
 - [`recover` dropped keys that a survivor had, and named none](recover-names-too-few-keys.md)
 - [A rule that `recover` brought back deleted keys](recover-revives-a-rule.md)
@@ -292,6 +304,7 @@
 - [A folder that was rescued by the manual had the real nodes written off](rescued-folder-meets-cluster.md)
 - [A second `recover` could begin the same era as the first](second-recovery-in-the-same-era.md)
 - [Calls that waited on a shared connection were given up as stalled](shared-calls-time-out-in-line.md)
+- [Two retained values share one key, and `recover` loses the second](two-retained-values-share-a-key.md)
 - [After `recover`, an undone list of access keys passed for the newest](undone-table-passes-for-newest.md)
 
 ## Security
@@ -299,6 +312,7 @@
 - [A sole founder took up a wrong certificate](certificate-waiver-took-wrong-files.md)
 - [A forgotten half of the nodes shows its metrics to a revoked key](forgotten-half-serves-revoked-key.md)
 - [A forgotten half showed its metrics to a revoked key](forgotten-half-takes-a-revoked-key.md)
+- [`status` and `restore` said nothing of held access keys and policies](held-access-goes-unsaid.md)
 - [A revocation got 504 after a reboot beside a long-dead node](long-dead-node-holds-up-revocations.md)
 - [Replacing the authority made a new admin key unasked](new-authority-changes-admin-key.md)
 - [A token in the place of its file's name was printed](pasted-token-is-printed.md)
@@ -339,7 +353,7 @@
 - [Writes of forked S3 clients were acknowledged and dropped](forked-workers-writes-dropped.md)
 - [A client whose machine was frozen applied a write twice](frozen-client-writes-twice.md)
 - [A hang-up left a download's hidden file](hang-up-leaves-a-hidden-file.md)
-- [A large put begins after its client has left (open)](large-put-begins-after-its-client-has-left.md)
+- [A large put begins after its client has left](large-put-begins-after-its-client-has-left.md)
 - [pyarrow's delete or copy applied twice after one broken connection](libcurl-resends-a-first-attempt.md)
 - [pyarrow's empty put, and its delete through a proxy, still applied twice](libcurl-resends-that-went-unseen.md)
 - [`mv -r --force` moved a new key over the one that had moved](mv-moves-a-new-key-over-the-moved-one.md)
@@ -405,7 +419,9 @@
 - [A put's expiry was dropped by a node of 0.4.0](old-node-ignores-an-expiry.md)
 - [One key stopped its range's expiry](one-key-stops-expiry.md)
 - [One rebooted machine made expiry late, and an accepted leap erased no version](one-reboot-delays-expiry.md)
+- [An owner could replace an admin's history rule](owner-replaces-an-admin-s-history-rule.md)
 - [An owner's copy could fill the cluster's table of rules](owner-s-copy-fills-the-rules.md)
+- [One owner's lifecycles left no room for anyone's rules](owner-s-lifecycles-leave-no-room-for-rules.md)
 - [A paged scan lost a large kept version](paged-scan-loses-a-large-kept-version.md)
 - [Kept versions didn't count towards a part's size](parts-ignore-kept-versions.md)
 - [A backup in parts had kept versions of different times](parts-miss-an-erased-version.md)
@@ -429,9 +445,11 @@
 - [After a suspension, a rule destroyed a version](suspension-lets-a-rule-destroy-a-version.md)
 - [Suspending a bucket's versioning turned off the history of a shorter prefix](suspension-turns-off-a-wider-rule.md)
 - [Switches erase the rules of a site that has lost nothing](switches-erase-unconfirmed-rules.md)
+- [A change of tags ends a version's earlier ETags](tags-end-a-version-s-etags.md)
 - [A write that had got `too_many_versions` applied when it was repeated](too-many-versions-leaves-no-receipt.md)
 - [Two of three machines rebooted, and expiry stayed late](two-reboots-make-expiry-late.md)
 - [A rule that `recover` had revived deleted the keys in every copy](unconfirmed-rule-expires-keys-in-copies.md)
+- [`recover` loses a moved large value if it has undone a rule](undone-rule-loses-a-moved-large-value.md)
 - [An undone rule could pass for one that `recover` had kept](undone-rule-passes-for-kept.md)
 - [A value that a rule spared expired once it was tagged or restored, if its date lay ahead](value-dated-ahead-expires-once-put-again.md)
 - [A key was no longer mirrored after its newest version had been destroyed at both sites](version-destroyed-at-both-sites-stops-key.md)
@@ -449,6 +467,7 @@
 - [A keyed S3 call that its bucket had decided was judged anew](bucket-answers-were-not-kept.md)
 - [A bucket's deletion ended the uploads of its successor](bucket-deletion-ends-new-uploads.md)
 - [`CreateBucket` refused every region but `us-east-1`](bucket-in-another-region-is-refused.md)
+- [A change of a bucket's policy stopped a chain of restores](changed-bucket-stops-increments.md)
 - [DeleteObjects in aws-chunked framing got 411](chunked-xml-gets-411.md)
 - [On slow links, a small upload's completion was answered after 13 s](completion-answers-late.md)
 - [A repeated completion revived a deleted object](completion-applies-twice.md)
@@ -493,7 +512,10 @@
 - [Slow puts of one large signed chunk kept 16 MiB each](signed-chunks-memory.md)
 - [A node with a slow clock listed new objects as old](slow-node-lists-new-objects-as-old.md)
 - [One slow clock got the JavaScript SDK 403, on sound nodes too](slow-node-misleads-sdks.md)
+- [A stored tag with U+FFFF gave broken XML](stored-tag-breaks-xml.md)
 - [One tag makes all of an object's tags unreadable](tag-makes-tags-unreadable.md)
+- [A tenant could test the names of others' buckets](tenant-tests-names-of-buckets.md)
+- [`Vary` shows strangers that a bucket exists](vary-shows-strangers-a-bucket.md)
 - [Cleanup of a much-edited document, or emptying a bucket, stopped every node](walks-over-removed-rows.md)
 - [S3's XML bodies took memory that was uncounted, or never given back](xml-bodies-memory.md)
 
@@ -511,6 +533,7 @@
 - [A fast clock hid a rollback from readers of changes](fast-clock-hides-a-rollback.md)
 - [A fast clock keeps an upload for good](fast-clock-keeps-an-upload-for-good.md)
 - [A node with a fast clock refused all of boto3's writes](fast-clock-refuses-keyed-writes.md)
+- [The status is healthy while the clocks refuse puts](healthy-while-clocks-refuse-puts.md)
 - [A range that `recover` merged forgot the dates of deleted values](merged-range-forgets-dates.md)
 - [One wrong clock stopped expiry, ended points and dated objects ahead](most-clocks-were-any-readings.md)
 - [An old date held after a restore, or after the clocks were set back by over 15 minutes](old-date-holds-after-a-long-step.md)
@@ -518,7 +541,7 @@
 - [Under `--every`, a period's last value was dropped if its date was ahead](period-drops-a-value-dated-ahead.md)
 - [A put that waited for room committed after one that was dated later](puts-commit-out-of-date-order.md)
 - [A key's second save in a second was dated up to a second ahead](second-save-dated-ahead.md)
-- [A slow clock leaves the TypeScript client's first write in doubt (open)](slow-clock-leaves-a-first-write-in-doubt.md)
+- [A slow clock leaves the TypeScript client's first write in doubt](slow-clock-leaves-a-first-write-in-doubt.md)
 - [A predecessor's rank, or its uptime, had its successor written off](slow-clock-successor-written-off.md)
 - [Keys expired early after slow clocks were set right in a second stop](slow-clocks-set-right-in-a-second-stop.md)
 - [Given-up nodes whose clocks stood still served again](stopped-clocks.md)
@@ -537,7 +560,7 @@
 - [A queued S3 attempt could outlive the caveat of lost receipts](late-attempt-outlives-caveat.md)
 - [A large put past its `Oncekv-Timeout` was answered after 7 s](late-large-put-is-retried.md)
 - [`recover` merged receipts into an index with no room for them](merged-receipts-ignore-room.md)
-- [A nearly full node that begins to lag is sent more than it can hold](node-s-room-is-spent-twice-as-it-begins-to-lag.md)
+- [A nearly full node that began to lag was sent more than it could hold](node-s-room-is-spent-twice-as-it-begins-to-lag.md)
 - [`DeleteObjects` judged an entry by another's ETag](one-key-twice-in-a-batch-of-deletes.md)
 - [A first attempt that woke with its node applied after its own retry](overtaken-first-attempt-applies-again.md)
 - [An idempotency key that ended with a space applied twice](padded-idempotency-key-applies-twice.md)
@@ -549,6 +572,7 @@
 - [A batch that was built anew appended twice](rebuilt-batch-appends-twice.md)
 - [A new leader could overlook the receipt of a refusal](receipt-read-overlooks-inherited-entry.md)
 - [Under writes with idempotency keys, a follower never caught up](receipts-keep-follower-behind.md)
+- [A refill left no room for a checkpoint](refill-spends-its-room-twice.md)
 - [During an upgrade, a refused conditional write can be judged anew](refusal-by-old-node-judged-anew.md)
 - [A stored key's write got 503 just after a cut had healed](refusal-just-after-a-cut.md)
 - [A refused copy or completion applied when it was repeated](refused-copy-applies-when-repeated.md)
@@ -590,7 +614,7 @@
 - [Other users' listings took away a scan's large values](listings-take-a-scans-values.md)
 - [A long wait ended with a point that was gone](long-wait-ends-with-a-dead-point.md)
 - [A proxy's maintenance page acknowledged writes](maintenance-page-acknowledges-writes.md)
-- [A merge ends the point of a slow moment (open)](merge-ends-the-point-of-a-slow-moment.md)
+- [A merge ends the point of a slow moment](merge-ends-the-point-of-a-slow-moment.md)
 - [A long overload broke off scans that had begun](overload-broke-off-a-scan.md)
 - [A point outlived a rollback that undid a batch across ranges](point-outlives-an-undone-batch.md)
 - [Points outlived a rollback of all folders](point-survives-a-rollback.md)
@@ -613,6 +637,7 @@
 - [A prefix delete began after its client had given up, and took later saves](abandoned-prefix-delete.md)
 - [A node freed a moved value, as another's move had replaced its record](another-value-s-move-replaces-the-record.md)
 - [Batch deletes took gigabytes](batch-deletes-memory.md)
+- [A large batch of edits fails beside a dead node](batch-of-edits-fails-beside-a-dead-node.md)
 - [A batch of values with thousands of attributes held up its leader](batch-of-many-attributes-stalls-leader.md)
 - [A batch of long keys could overrun the shortest journal](batch-overruns-short-journal.md)
 - [A batch's keys stayed locked on a full index](batch-stays-locked-on-a-full-index.md)
@@ -636,7 +661,9 @@
 - [A read of an often moved value broke off](read-of-an-often-moved-value-breaks.md)
 - [A leader panicked when a round of ageing fell due beside a prefix delete](round-of-ageing-panics.md)
 - [A save in a batch was stored whole](saves-in-a-batch-stored-whole.md)
+- [A silent death kept a batch's other keys locked for up to 1.4 s](silent-death-keeps-batch-s-keys-locked.md)
 - [A stalled disk ended the sweep of intents](stall-ends-sweep-of-intents.md)
+- [A prefix delete beside a stalled leader got 504, though it had applied at once](stall-leaves-prefix-delete-in-doubt.md)
 - [A node that had been away sent a prefix delete's step again](step-sent-again-after-an-absence.md)
 - [After a power cut, a key had another key's deleted value](torn-batch-takes-dead-value.md)
 - [`verify --prefix` passed a large value that was damaged on every node](verify-of-a-prefix-skips-pieces.md)
@@ -707,6 +734,7 @@
 - [The client and backups named range bounds that nodes refuse](bounds-that-no-query-can-name.md)
 - [`can-stop` said YES while another node was stopping](can-stop-beside-a-stopping-node.md)
 - [`can-stop` said yes beside an idle node whose disk had stalled](can-stop-misses-an-idle-stall.md)
+- [`can-stop --zone` overlooks the moves that are under way into that zone](can-stop-overlooks-moves-into-a-zone.md)
 - [`can-stop` said YES for a lagging node while another was leaving](can-stop-passes-a-lagging-node.md)
 - [`verify` said that replicas disagree, while one was being salvaged](check-replayed-beside-lost-rows.md)
 - [The status said `DEGRADED`, or "every key can be read", beside a value with no intact copy](degraded-with-unreadable-keys.md)
@@ -720,6 +748,8 @@
 - [The status was healthy as a node that was far behind got its votes back](healthy-as-votes-come-back.md)
 - [The status said HEALTHY beside a dead replica](healthy-beside-dead-replica.md)
 - [`status --check` passed while the loss of a zone would stop ranges](healthy-is-no-gate-for-a-zone.md)
+- [A disk that hung on reads alone failed gets and saves for good, under HEALTHY](hung-reads-fail-gets-for-good.md)
+- [A move that can't end makes one zone vital (open)](late-move-makes-one-zone-vital.md)
 - [A late split left a replica that blocked another range's copy](late-split-leaves-a-replica.md)
 - [While a lost drive was being repaired, no other member of its node's ranges could be drained or stopped](lost-drive-holds-up-all-drains.md)
 - [A lost zone filled the other two](lost-zone-fills-the-others.md)
@@ -744,6 +774,8 @@
 - [The client followed routes into another cluster](routes-into-another-cluster.md)
 - [A range stayed short of a member among drained nodes](short-range-among-drained-nodes.md)
 - [Placement moved a small range back and forth for ever](slow-move-for-a-merge-is-undone.md)
+- [Small values filled the flash, and `status` hid that](small-values-never-leave-the-flash.md)
+- [Sorting ended every `verify` on a nearly full node](sorting-ends-every-verify.md)
 - [A range that split during two starts on bare mount points never served again](split-names-empty-folders.md)
 - [Reads led to a split that could not commit, and a restart then stopped them](split-waits-in-the-log.md)
 - [Splits and merges put off the expiry of receipts](splits-put-off-ageing.md)
@@ -760,10 +792,12 @@
 - [On btrfs, overwrites filled a disk that was 60% full](btrfs-overwrites-fill-disk.md)
 - [Copies and moves were accepted that no empty disk could hold](copies-outgrow-the-disk.md)
 - [A key without room for its history stopped a whole copy](copy-stops-at-a-key-without-room-for-its-history.md)
+- [One node's old or damaged flash gave the cluster's puts 507](damaged-flash-beside-drives-refuses-puts.md)
 - [Damage to the index made a node panic at every start](damaged-index-crashes-node-at-every-start.md)
 - [A leader went on proposing deletes while both followers' disks had stalled](deletes-pile-up-beside-stalled-disks.md)
 - [A delta kept a base far larger than its compressed value](delta-keeps-large-base.md)
 - [A whole save became a delta on a base whose drive was away](delta-on-a-base-whose-drive-is-away.md)
+- [A drive with no free space was never cleaned](drive-without-free-space-is-never-cleaned.md)
 - [An earlier copy of the journal went unseen](earlier-journal-goes-unseen.md)
 - [Failed checkpoints overflowed the stack](failed-checkpoints-overflow-the-stack.md)
 - [An old copy of a cluster's first disk served by itself](first-disk-serves-alone.md)
@@ -772,7 +806,7 @@
 - [A node that lacked one copy of its identity exited on a full file system](full-disk-lost-identity-exits.md)
 - [Ranges refused reads when their leader died beside a node with a full journal](full-journal-beside-a-dead-leader.md)
 - [A node whose bases filled its memory lost a quarter of its processor time](full-memory-costs-a-quarter.md)
-- [A full node can't catch up on moves between ranges](full-node-cannot-catch-up-on-moves.md)
+- [A full node couldn't catch up on moves](full-node-cannot-catch-up-on-moves.md)
 - [A full node dropped values that had moved out of keys which were put again](full-node-drops-rotated-values.md)
 - [A full node gave up the originals of copies that it had missed, and `recover` lost them unnamed](full-node-trades-originals-for-copies.md)
 - [After a clean stop of all nodes, replicas compared every key](full-stop-compares-every-key.md)
@@ -800,6 +834,7 @@
 - [On saturated disks, saves waited for seconds, and failed](saturated-cluster-fails-saves.md)
 - [The scrub read a base once for each version, and never reached damage](scrub-rereads-a-base.md)
 - [A second disk of the only host stayed empty](second-disk-stays-empty.md)
+- [Copies of one object in parts stop a folder's move halfway](shared-pieces-stop-a-folder-s-move.md)
 - [`rm -r`, renames or undeletes on a full disk stopped writes for good](short-commands-fill-the-disk.md)
 - [On a small disk, slow downloads still shut out large requests](slow-downloads-on-a-small-disk.md)
 - [A small disk among larger ones lacked values that were accepted](small-disk-overfills.md)
@@ -815,6 +850,7 @@
 - [One bad sector made a node remove a cold file with intact values](bad-sector-removes-a-cold-file.md)
 - [A hitch emptied a node, and balance filled it again](brief-strain-empties-a-node.md)
 - [Broken links held up a move for good, and could stop its range](broken-links-hold-a-move.md)
+- [A catch-up on a large rename took too much memory](catch-up-after-moves-memory.md)
 - [A catch-up delayed its own pings, and never ended](catch-up-chokes-its-link.md)
 - [The status overestimated a catch-up while new keys took all of the disks](catch-up-of-new-keys-is-overestimated.md)
 - [Catch-up took over a gigabyte for values with many attributes](catch-up-pages-memory.md)
@@ -830,6 +866,7 @@
 - [A copy that had caught up stopped, as if it had gone back again](copy-settles-with-too-low-a-number.md)
 - [A copy's source in plain UTF-8 got no answer](copy-source-outside-ascii.md)
 - [A copy waited 15 s for a leader whose disk had stalled](copy-waits-for-a-stalled-leader.md)
+- [A copy waited 15 s for a source whose disk had stalled](copy-waits-for-a-stalled-source.md)
 - [A copy from a busy node waited for each small chunk](copy-waits-for-each-chunk.md)
 - [A fixed crowd gathered behind the busiest of many tenants](crowd-gathers-behind-the-busiest-tenant.md)
 - [A crowd of connections got its 429 after 17 s, and `recover` took the node for dead](crowd-waits-in-turn.md)
@@ -841,6 +878,7 @@
 - [`init --erase` wiped a running node's own drive while that was away](erase-takes-a-resting-drive.md)
 - [`init --erase` wiped another running node's drive while that was away](erase-takes-another-nodes-resting-drive.md)
 - [A copy that failed late got 200, and a move lost its object](failed-copy-gets-200.md)
+- [Twenty stalled connections took nearly all of a node's seats](few-stalled-connections-take-all-seats.md)
 - [A folder that was copied under a running node panicked at every start](folder-copied-while-running.md)
 - [Under overload, answers came at the last moment](forwarded-puts-queue-on-slow-link.md)
 - [A write that waited in a frozen node applied late, if the others worked on at an earlier time](frozen-ahead-of-the-others.md)
@@ -885,10 +923,12 @@
 - [800 slow uploads shut a node for everyone](slow-clients-shut-a-node.md)
 - [A follower behind a slow link never caught up, on a disk that its index half filled](slow-copy-is-cut-off-again-and-again.md)
 - [Hundreds of slow downloads shut out other clients](slow-downloads-shut-out.md)
+- [One slow disk holds saves, if it is a learner's](slow-learner-holds-saves.md)
 - [Behind a slow link, a replica with a large value never caught up](slow-link-never-catches-up.md)
 - [A slow name server kept a node out](slow-name-server.md)
 - [A write that waited in a frozen node applied late, if another started with a slow clock](slow-start-revives-a-frozen-write.md)
 - [A leader whose disk stalled during a move held saves for 2 s](stall-during-a-move-holds-saves.md)
+- [The gets that met the start of a stall got 503](stall-fails-gets-under-way.md)
 - [A leader whose disk stalled kept its ranges until the stall ended](stall-goes-unproven.md)
 - [A disk that stalled still held some saves for the whole stall](stall-holds-saves-for-a-second.md)
 - [Nodes that stopped together could miss their last checkpoints](stopping-nodes-keep-each-other-busy.md)
@@ -897,6 +937,7 @@
 - [Three kinds of machine ended a node, and it didn't say why](unnamed-needs-of-a-machine.md)
 - [A node that had not rebooted made expiry follow a leap](unrebooted-node-brings-back-a-later-time.md)
 - [`cp -r` stored nothing through a slow uplink](uploads-on-a-slow-link.md)
+- [A wait for changes outlasted its time on a node that was cut off](wait-outlasts-its-time-on-a-cut-off-node.md)
 - [A client sent a busy leader's writes through other nodes](writes-go-round-a-busy-leader.md)
 
 ## Single requests
@@ -905,7 +946,7 @@
 - [A write that had applied was called refused](applied-write-is-called-refused.md)
 - [A delete ignored its body](delete-ignores-its-body.md)
 - [A first load left puts in doubt, with no fault](first-load-leaves-puts-in-doubt.md)
-- [A forwarded write begins after its timeout (open)](forwarded-write-begins-after-its-timeout.md)
+- [A forwarded write begins after its timeout](forwarded-write-begins-after-its-timeout.md)
 - [A get said that a value was unreadable, just as its only holder restarted](get-beside-a-restart-says-unreadable.md)
 - [`get KEY /dev/stdout >> FILE` emptied the file](get-to-dev-stdout-empties-the-file.md)
 - [An edit whose caller was gone held up its key](gone-edit-voids-its-round.md)
@@ -953,6 +994,7 @@
 - [A policy with Windows line ends came back as broken JSON](policy-comes-back-as-broken-json.md)
 - [A promotion drops arrived changes without asking](promotion-drops-a-pass-unasked.md)
 - [Public reads pushed refusals out of the audit log](public-reads-push-refusals-out-of-audit-log.md)
+- [A read-only drive could not be removed](read-only-drive-cannot-be-removed.md)
 - [The record of a move went while a member lacked it](record-of-a-move-goes-too-early.md)
 - [A rolling restart fails transfers that take over 10 s](rolling-restart-fails-long-transfers.md)
 - [`inspect --save-lost` left values out, and said nothing](save-lost-leaves-values-out.md)
