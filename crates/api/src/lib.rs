@@ -299,39 +299,10 @@ pub struct LastRestore {
     /// The ids of the backups whose restores have been begun since.
     #[serde(default)]
     pub begun: std::collections::BTreeSet<String>,
-    /// A point of the prefix, from when the last restore began.
-    pub point: Option<String>,
-    /// When the first began. Zero if that is unknown.
-    #[serde(default)]
-    pub first_unix_ms: u64,
-    /// An outdated rule or `recover` may have taken some that the backup has.
-    #[serde(default)]
-    pub may_lack_values: bool,
-    /// A digest of each rule that the cluster has from a backup. `None` if release 0.5.0 wrote the note.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub rules: Option<std::collections::BTreeSet<u64>>,
-    /// Of those that a restore was about to write.
-    #[serde(default)]
-    pub intended_rules: std::collections::BTreeSet<u64>,
-    /// Of each that deleted values or versions in time when the last restore ended, wherever it was set.
-    #[serde(default)]
-    pub deleting_rules: std::collections::BTreeSet<u64>,
-    /// For each of those that a restore was about to change: until when it could take nothing that the source kept.
-    #[serde(default)]
-    pub outgoing_rules: std::collections::BTreeMap<u64, u64>,
-    /// A restore has left out versions that only the whole chain can put in their places.
-    #[serde(default)]
-    pub lacks_versions: bool,
-    /// Clients may have put values here with their own dates in format 5, which left no mark on those.
-    #[serde(default)]
-    pub may_have_unmarked: bool,
-    /// Only in an answer: the lengths of the prefixes whose notes were written in format 6.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub prefix_lengths: Vec<usize>,
     /// The id of the cluster that the access keys came from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cluster: Option<String>,
-    /// As `rules`, for the ids of access keys.
+    /// A digest of the id of each access key that the cluster has from a backup. `None` if release 0.5.0 wrote the note.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub access_keys: Option<std::collections::BTreeSet<u64>>,
     /// A digest of each of the backup's buckets, with its policy and CORS rules. Release 0.7.0 notes none.
@@ -353,7 +324,7 @@ pub struct RegistriesRestored {
 }
 
 #[test]
-fn a_restore_s_note_keeps_its_fields_and_needs_only_those_of_release_0_5_0() {
+fn the_restores_notes_of_earlier_releases_are_read() {
     let old: LastRestore = serde_json::from_str(r#"{"backup":"b","checksum":null,"from":"f"}"#).unwrap();
     assert_eq!(old, LastRestore { backup: "b".into(), from: "f".into(), ..LastRestore::default() });
     let text = concat!(
@@ -361,5 +332,6 @@ fn a_restore_s_note_keeps_its_fields_and_needs_only_those_of_release_0_5_0() {
         r#""rules":[2],"intended_rules":[3],"deleting_rules":[4],"outgoing_rules":{"4":5},"lacks_versions":true,"#,
         r#""may_have_unmarked":true,"cluster":"d","access_keys":[6]}"#
     );
-    assert_eq!(serde_json::to_string(&serde_json::from_str::<LastRestore>(text).unwrap()).unwrap(), text);
+    let kept = r#"{"backup":"b","checksum":"c","from":"f","begun":["n"],"cluster":"d","access_keys":[6]}"#;
+    assert_eq!(serde_json::to_string(&serde_json::from_str::<LastRestore>(text).unwrap()).unwrap(), kept);
 }

@@ -8,17 +8,12 @@ use crate::{
 };
 use http::StatusCode;
 use oncekv_api::LastRestore;
-use oncekv_gate::{Start, Upload};
+use oncekv_gate::Upload;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Change, Condition, Error, Key, Scan, ScanEntry, Space, Span, Value, Write};
+use oncekv_types::{Change, Condition, Error, Key, Space, Value, Write};
 
 fn note_key(name: &str) -> Key {
     Key::new(Space::Internal, &format!("restored/{name}"))
-}
-
-/// A note's key doesn't show its prefix. These tell which of a key's prefixes may have one.
-fn length_key(length: &str) -> Key {
-    Key::new(Space::Internal, &format!("restored-length/{length}"))
 }
 
 impl Api {
@@ -30,15 +25,7 @@ impl Api {
             if let Response::Found { value: Some(note), .. } =
                 call.service.call(Request::Get { key: note_key(&name), value: true }).await?
             {
-                let mut note: LastRestore = serde_json::from_slice(note.bytes()).map_err(|_| Error::Unreadable)?;
-                let start = Start::New(Scan::of(Span::prefix(length_key(""))));
-                let mut pages = self.gate.scan(&call.service, call.caller(), start, true, None).await?;
-                while let Some(batch) = pages.next().await? {
-                    for entry in &batch.entries {
-                        let ScanEntry::Item { value: Some(text), .. } = entry else { panic!("{entry:?} is no note") };
-                        note.prefix_lengths.push(serde_json::from_slice(text.bytes()).map_err(|_| Error::Unreadable)?);
-                    }
-                }
+                let note: LastRestore = serde_json::from_slice(note.bytes()).map_err(|_| Error::Unreadable)?;
                 return Ok(body::json(&note));
             }
         }
@@ -48,12 +35,9 @@ impl Api {
     pub(crate) async fn note_restore(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
         let prefix = call.only_prefix()?;
         let note: LastRestore = self.read_json(&call, upload).await?;
-        let (length, note) = (prefix.len().to_string(), serde_json::to_string(&note).expect("it is plain text"));
-        for (key, text) in [(length_key(&length), length), (note_key(&name(&prefix)), note)] {
-            let value = Value::new(text.into());
-            let put = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
-            call.service.call(Request::Write(Write::new(key, put, Condition::default()))).await?;
-        }
+        let value = Value::new(serde_json::to_string(&note).expect("it is plain text").into());
+        let put = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
+        call.service.call(Request::Write(Write::new(note_key(&name(&prefix)), put, Condition::default()))).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 }

@@ -60,7 +60,7 @@ impl<'a> Note<'a> {
     pub fn read(client: &'a Client, prefixes: Prefixes<'a>) -> Result<Self> {
         let noted = unless_absent(wait(client.call_json(Method::GET, &path(prefixes), None::<&()>)))?;
         let next = noted.unwrap_or(LastRestore { access_keys: Some([].into()), ..LastRestore::default() });
-        Ok(Self { client, prefixes, next: LastRestore { prefix_lengths: Vec::new(), ..next } })
+        Ok(Self { client, prefixes, next })
     }
 
     pub fn is_continued_by(&self, chain: &Chain) -> bool {
