@@ -152,7 +152,7 @@ which may not be on record by then, and exits as the manual says. That happened 
 - Once, on a busy machine, both tests of an upgrade got 504s in the same second, in separate clusters, while nodes of 0.6.0 were stopping. A stall of the machine's disk would fit.
 - Sites that had switched under 0.5.0 were upgraded three times, and each run failed in its own way. Once the target lacked a current value after a `--once`, whose exit was not checked. The log was lost, and it didn't recur.
 - A fuzzer of histories with restores left eight keys without a version at a mirror's target.
-- In some simulated runs a scan got `Unavailable` 40 s after a leader had stopped beside stalled followers.
+- In some simulated runs a scan got `Unavailable` 40 s after a leader had stopped beside stalled followers. `scans_work_again_after_a_leader_has_stopped_beside_stalled_followers` tries that, and passes 24 seeds.
 - Once, on three busy cores, a get beside the largest batches of `limit_pairs.rs` got something other than its 404.
 
 ## Earlier

@@ -15,4 +15,7 @@ a pong from before the attempt. If that is greater, the attempt came later. No c
 
 **Test.** `no_save_fails_when_a_leader_loses_power_after_both_of_its_followers_have_restarted`, seen to fail. It first passed on the old code, since placement handed the range over between the restarts.
 
+On real processes a lone range's leader never outlasts both restarts. The follower that leads the system range hands that to it, and placement then evens out the leaders. So the story turns
+placement's orders off. With many ranges some leaders stay, and all of 645 saves then succeeded.
+
 **Cost.** A few bytes in each pong, and one look-up for each put.
