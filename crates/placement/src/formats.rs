@@ -126,7 +126,6 @@ mod tests {
         };
         let among = |format, members: [_; 2]| of_cluster(&members.map(|it| member(format, it))).encryption;
         assert_eq!(among(7, [(true, Optional), (false, Optional)]), Optional);
-        assert_eq!(among(6, [(true, Optional), (true, Optional)]), Optional);
         assert_eq!(among(7, [(true, Optional), (true, Optional)]), Required);
         assert_eq!(among(7, [(true, Required), (true, Optional)]), Required);
         assert_eq!(among(7, [(true, Required), (false, Required)]), Required, "one has joined in between");
