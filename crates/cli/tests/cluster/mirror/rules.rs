@@ -266,3 +266,19 @@ fn opposite_mirrors_leave_the_rules_alone_until_a_value_comes_from_under_a_rule_
     let serial = west.node(1).get("/v1/scan?prefix=east/late&modified_given=true").lines()[0]["rule_serial"].as_u64();
     assert!(floor(&west) >= serial.unwrap());
 }
+
+#[test]
+fn a_full_target_with_many_rules_is_promoted() {
+    let ([source], target) = (sites(), Cluster::start("--nodes 1 --set storage.capacity=64MiB"));
+    let name = || String::from_iter((0..60).map(|_| format!("{:016x}", rand::random::<u64>())));
+    (0..32).for_each(|_| _ = source.run(&format!("rule set docs/{} --history", name())).text());
+    put(&source, "docs/a", "1");
+    let run = |option| source.run(&format!("mirror docs/ --to {} {option}", target.endpoint()));
+    run("--once").text();
+    for size in [1 << 20, 1 << 16, 1 << 12] {
+        let value = || Vec::from_iter((0..size / 8).flat_map(|_| rand::random::<u64>().to_le_bytes()));
+        while target.node(1).send("PUT", &kv(&name()[..16]), &[], &value()).status != 507 {}
+    }
+    run("--promote").text();
+    remove(&target, "docs/a");
+}
