@@ -8,7 +8,7 @@
 
 **Fix.** A 401 leaves a write in doubt in a browser or behind a proxy, unless that token had been refused before the attempt left. The Rust client also counts an address as a proxy's if a connection there could not be shared.
 
-**Left.** A proxy that adds no header and repeats a write can't be known by a client's very first request, or with `plain_http`.
+**Left.** A proxy that adds no header and repeats a write can't be known with `plain_http`. A client's very first request was [fixed later](first-write-behind-a-silent-proxy.md).
 
 **Cost.** A write that meets a token's expiry ends as unknown, with the refusal as its cause. Later ones are refused as before.
 

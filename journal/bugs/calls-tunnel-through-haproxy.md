@@ -10,6 +10,6 @@
 
 **Rejected.** A first byte that is no HTTP, as HTTP/2 has. No proxy could pass that, but clients and nodes of 0.7.0 would have shared no connection with this release's.
 
-**Cost.** Such a proxy logs a 502 for a busy client every 10 s, unless it adds `X-Forwarded-For`. A proxy that adds no header and also tunnels a bare 101 would still be passed; we know of none.
+**Cost.** Such a proxy logs a 502 for a busy client every 10 s, unless it adds `X-Forwarded-For`. A proxy that adds no header and also tunnels a bare 101 would still be passed. We knew of none, but [nginx is one](calls-tunnel-through-nginx.md).
 
 **Tests.** `a_node_agrees_to_share_in_a_way_that_no_proxy_passes_on`, and by hand with HAProxy.

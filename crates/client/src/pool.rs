@@ -33,6 +33,8 @@ const FIRST_REQUESTS: usize = 4;
 /// A node may keep a new connection waiting for 3 s, and so may the network.
 const UPGRADE_TIME: Duration = Duration::from_secs(7);
 const HELLO_TIME: Duration = Duration::from_secs(1);
+/// A caller waits no longer for both, since their task may be on a runtime that rests.
+const OPENING_TIME: Duration = UPGRADE_TIME.saturating_add(HELLO_TIME.saturating_mul(2));
 
 pub(crate) type Cause = Arc<dyn Error + Send + Sync>;
 
@@ -67,8 +69,8 @@ struct Node {
     /// Its name as `Host`, if its last plain answer offered to share.
     offered_by: Option<HeaderValue>,
     lanes: Lanes,
-    /// The last try at sharing has failed, as it does through a proxy.
-    is_declined: bool,
+    /// Whether the last try at sharing has failed, as it does through a proxy. `None` until one has ended.
+    is_declined: Option<bool>,
 }
 
 enum Way {
@@ -157,8 +159,7 @@ impl Pool {
             Some(Lane::Opening(_)) if let idle @ Some(_) = self.plain.reuse_if_quiet(url) => {
                 return Ok(Choice::Plain(None, idle));
             }
-            // Its task may be on a runtime that rests.
-            Some(Lane::Opening(opening)) => match Box::pin(timeout(UPGRADE_TIME + 2 * HELLO_TIME, opening)).await {
+            Some(Lane::Opening(opening)) => match Box::pin(timeout(OPENING_TIME, opening)).await {
                 Ok(Ok(connection)) => connection,
                 Ok(Err(Unopened::NoConnection(cause))) => return Err(Failure::NotSent(cause)),
                 Ok(Err(Unopened::Declined(_))) | Err(_) => return PLAIN,
@@ -186,14 +187,26 @@ impl Pool {
         let node = nodes.get_mut(url)?;
         let lane = node.lanes.choose(body_bytes, || lanes::open(share(self.plain.clone(), url.clone())));
         if !matches!(lane, Some(Lane::Opening(_))) {
-            node.is_declined = lane.is_none();
+            node.is_declined = Some(lane.is_none());
         }
         lane
     }
 
     /// Nothing else shows a proxy that adds no header.
     pub fn has_been_declined(&self) -> bool {
-        self.nodes().values().any(|node| node.is_declined)
+        self.nodes().values().any(|node| node.is_declined == Some(true))
+    }
+
+    /// Makes sure that [that](Self::has_been_declined) goes by a try at this address, if it has offered to share.
+    pub async fn try_sharing(&self, url: &Url) {
+        let is_untried =
+            self.nodes().get(url).is_some_and(|node| node.offered_by.is_some() && node.is_declined.is_none());
+        if is_untried
+            && let Some(Lane::Opening(opening)) = self.lane_to(url, 0)
+            && let Ok(Err(Unopened::Declined(_))) = timeout(OPENING_TIME, opening).await
+        {
+            self.nodes().entry(url.clone()).or_default().is_declined = Some(true);
+        }
     }
 
     fn note_offer(&self, url: &Url, response: Option<&Response<plain::Answer>>) {

@@ -492,6 +492,7 @@ impl Transport {
         self.sent_bytes.fetch_add(progress.bytes(), Relaxed);
         if stage == Stage::Finished && is_for_one_copy.load(Relaxed) {
             may_have_twin.store(true, Relaxed);
+            Box::pin(self.pool.try_sharing(url)).await;
         }
         match (answer, stage) {
             (Err(_), Stage::SourceFailed(why)) => {

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use http::{HeaderValue, Request, Response};
+use http::{HeaderValue, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full};
-use oncekv_client::{Builder, Client};
+use oncekv_client::{Builder, Client, Error};
 use oncekv_gate::{Gate, Limits, Upload, offer_sharing, switch_to_sharing};
 use std::{
     sync::{
@@ -38,7 +38,7 @@ struct Node {
 }
 
 impl Node {
-    /// A put takes 50 ms. That of the key `stuck` has its body left unread.
+    /// A put takes 50 ms. That of the key `stuck` has its body left unread, and that of `full` gets 507.
     async fn start(kind: Kind) -> Arc<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
@@ -60,6 +60,10 @@ impl Node {
         self.probes.fetch_add((request.uri() == "/healthz").into(), Relaxed);
         if request.uri() == "/v1/kv/stuck" {
             return std::future::pending().await;
+        }
+        if request.uri() == "/v1/kv/full" {
+            response = Response::new(r#"{"error":"no_space","message":"full"}"#.into());
+            *response.status_mut() = StatusCode::INSUFFICIENT_STORAGE;
         }
         if request.method() == "PUT" {
             self.shared_puts.fetch_add(offer.is_none().into(), Relaxed);
@@ -130,7 +134,24 @@ async fn a_proxy_that_passes_the_upgrade_on_and_then_expects_http_gets_no_call()
     assert_eq!(node.shared_puts.load(Relaxed), 0);
 }
 
-/// A proxy opens a tunnel only for a 101 that has the headers of an upgrade.
+#[tokio::test]
+async fn a_refusal_of_the_very_first_write_leaves_it_in_doubt_only_behind_a_proxy() {
+    for kind in [Kind::Current, Kind::Declining] {
+        let client = builder(&Node::start(kind).await.address).build().unwrap();
+        // The second is too large for a shared connection.
+        let other = builder(&Node::start(kind).await.address).build().unwrap();
+        for error in
+            [client.put("full", "text").await, other.put("full", vec![0; 5 << 20]).await].map(Result::unwrap_err)
+        {
+            match kind {
+                Kind::Declining => assert!(matches!(error, Error::OutcomeUnknown(_)), "{error:?}"),
+                _ => assert!(matches!(error, Error::Refused { status: 507, .. }), "{error:?}"),
+            }
+        }
+    }
+}
+
+/// HAProxy opens a tunnel only for a 101 that has the headers of an upgrade, and nginx only for one that has no redirect.
 #[tokio::test]
 async fn a_node_agrees_to_share_in_a_way_that_no_proxy_passes_on() {
     let mut socket = TcpStream::connect(&Node::start(Kind::Current).await.address).await.unwrap();
@@ -142,6 +163,7 @@ async fn a_node_agrees_to_share_in_a_way_that_no_proxy_passes_on() {
     }
     let head = String::from_utf8(head).unwrap();
     assert!(head.starts_with("HTTP/1.1 101 ") && !head.contains("upgrade"), "{head}");
+    assert!(head.contains("\r\nx-accel-redirect: /healthz\r\n"), "{head}");
 }
 
 #[test]

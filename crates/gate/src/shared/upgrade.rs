@@ -1,7 +1,7 @@
 //! How a connection comes to be shared. One through a proxy never is, so that the proxy still sees each request.
 //!
-//! A proxy need not add any header, and HAProxy adds none unless it is told to. So a node agrees with a bare 101, which lacks the
-//! headers that HTTP requires of it. Our clients look only at its status, and a proxy fails it instead of opening a tunnel.
+//! A proxy need not add any header. So a node agrees with a 101 that lacks the headers which HTTP requires of it, and that HAProxy
+//! therefore fails. nginx would open a tunnel for any 101, so it is told to answer from another path. Our clients look only at the status.
 
 use crate::{Caller, is_through_proxy};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Version, header};
@@ -22,6 +22,9 @@ pub fn offer_sharing<B>(request: &Request<B>) -> Option<(HeaderName, HeaderValue
 pub fn switch_to_sharing(request: &Request<impl Body>) -> Option<Response<()>> {
     let asks = |headers: &HeaderMap| headers.get(header::UPGRADE).is_some_and(|protocol| protocol == PROTOCOL);
     let is_bare = request.method() == Method::GET && request.body().is_end_stream();
-    (request.uri() == PATH && is_bare && asks(request.headers()) && may_share(request))
-        .then(|| Response::builder().status(StatusCode::SWITCHING_PROTOCOLS).body(()).expect("it has only a status"))
+    (request.uri() == PATH && is_bare && asks(request.headers()) && may_share(request)).then(|| {
+        // Not a broken head, for which nginx would take the node out of its pool.
+        let agreed = Response::builder().status(StatusCode::SWITCHING_PROTOCOLS).header("x-accel-redirect", "/healthz");
+        agreed.body(()).expect("its head is valid")
+    })
 }
