@@ -14,4 +14,10 @@
 
 **Cost.** A byte in each of S3's receipts, and up to 13 in the entry of a put with no idempotency key.
 
-**Still open.** A copy that takes over 9.5 s sends its headers before it writes, and so names no version.
+**A copy that takes over 9.5 s** sends its headers before it writes, so it chooses its id first. A second reading of the known issues found two such copies that still named none:
+
+- In a suspended bucket, a rule of history gives versions ids too. The choice went by the bucket alone, and now goes by the key's rules, as the leader does.
+- Versioning began meanwhile. The answer was checked against its headers only if those had an id. It now fails whenever they differ, and a repeat names the version.
+
+`a_copy_whose_answer_begins_early_names_the_version_that_a_rule_keeps_under_suspension` and `a_copy_during_which_versioning_begins_succeeds_only_with_the_id_of_its_version` were both seen to fail.
+An early answer still lacks `x-amz-copy-source-version-id`, which would only repeat the request.

@@ -5,8 +5,8 @@ use crate::{
 };
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    BucketRules, Change, Condition, Error, Expire, History, Item, Key, MAX_KEY_BYTES, NameHash, Outcome, PageSize,
-    PrefixRules, RULES, ReceiptOptions, Rule, Rules, Scan, ScanEntry, Space, Span, Write,
+    BucketRules, Change, Condition, Error, Expire, History, Item, Keep, Key, MAX_KEY_BYTES, NameHash, Outcome,
+    PageSize, PrefixRules, RULES, ReceiptOptions, Rule, Rules, Scan, ScanEntry, Space, Span, Write,
 };
 use serde_json::value::RawValue;
 use std::{
@@ -97,6 +97,13 @@ impl Access {
     /// Never from before a change that has been answered. It needs no system range, unless the cluster has no rules at all.
     pub async fn bucket_rules(&self, bucket: &str) -> Result<Option<BucketRules>, Error> {
         Ok(self.rules.leased(&format!("{bucket}/")).await?.and_then(|rules| rules.bucket))
+    }
+
+    /// What a write of the key would keep. Only its leader knows for sure.
+    pub async fn keep(&self, key: &Key) -> Option<Keep> {
+        let (table, name) = (self.rules.leased_or_cached().await?, key.name());
+        let matching = (0..=name.len()).filter_map(|end| table.records.get_key_value(name.get(..end)?));
+        Rules::from(Records::from_iter(matching.map(|(prefix, rules)| (prefix.clone(), rules.clone())))).keep(key)
     }
 
     /// An expiry holds for the values that are written from now on, and for those that had one by a rule already.

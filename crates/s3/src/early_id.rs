@@ -5,7 +5,7 @@ use crate::{
     error::failed,
     once::{Target, Try, Written},
 };
-use oncekv_types::{BootId, Error, FirstWrite, Keep, Outcome, Version, VersionId, Versioning};
+use oncekv_types::{BootId, Error, FirstWrite, Keep, Key, Outcome, Version, VersionId, Versioning};
 use s3s::S3Result;
 use std::sync::Arc;
 use tokio::sync::{Mutex, MutexGuard};
@@ -53,13 +53,15 @@ impl Call<'_> {
         let bucket = bucket_of(&target.key);
         // A missing bucket is refused only once the refusal can be kept.
         self.store.buckets.find(&bucket).await?;
-        let Some(versioning) = self.versioning(&bucket).await? else { return Ok(()) };
+        if self.versioning(&bucket).await?.is_none() {
+            return Ok(());
+        }
         // Under an id that calls may share, a first attempt may meet another call's receipt.
         let is_own = target.shared_id.is_none() || self.attempt_number() != Some(1);
         let made = if is_own { made(target).await? } else { None };
         let chosen = match made {
             Some((_, id)) => Some(Chosen { id, is_made: true }),
-            None if versioning == Versioning::Enabled => {
+            None if self.names_versions(&target.key).await? => {
                 Some(Chosen { id: Version { boot: BootId(oncekv_runtime::random()), serial: 1 }, is_made: false })
             }
             None => None,
@@ -76,11 +78,19 @@ impl Call<'_> {
         Ok(())
     }
 
-    /// Gives the call's write its chosen id, if the bucket still keeps versions.
-    pub async fn with_chosen_id(&self, bucket: &str, mut write: Try) -> S3Result<Try> {
+    /// Whether a put of the key makes a version with an id. Under suspension, a rule of history still has it do so.
+    async fn names_versions(&self, key: &Key) -> S3Result<bool> {
+        Ok(match self.versioning(&bucket_of(key)).await? {
+            Some(Versioning::Suspended) => self.store.access.keep(key).await.is_some_and(|keep| !keep.is_suspended),
+            versioning => versioning.is_some(),
+        })
+    }
+
+    /// Gives the call's write its chosen id, if the key's versions still get ids.
+    pub async fn with_chosen_id(&self, key: &Key, mut write: Try) -> S3Result<Try> {
         let Some(EarlyId(slot)) = self.extensions.get() else { return Ok(write) };
         let Some(Chosen { id, is_made: false }) = slot.lock().await.chosen else { return Ok(write) };
-        if self.versioning(bucket).await? == Some(Versioning::Enabled) {
+        if self.names_versions(key).await? {
             write.keep = Some(Keep { restores: Some(id), ..Keep::default() }.into());
             let digests = write.options.answer.map(|pairs| pairs + "&").unwrap_or_default();
             write.options.answer = Some(format!("{digests}{IN_RECEIPT}{id}"));

@@ -81,9 +81,8 @@ impl Lengthy {
 
     /// `id` is the one that the headers have named.
     fn ending(self, mut response: Response<Body>, id: Option<Version>) -> Vec<io::Result<Bytes>> {
-        let is_other = |id| response.headers().get(X_AMZ_VERSION_ID) != Some(&header_of(id));
-        // Another attempt has won, or versioning has been suspended. A repeat gets the right one.
-        if response.status().is_success() && id.is_some_and(is_other) {
+        // Another attempt has won, or the bucket's versioning has changed. A repeat gets the right one.
+        if response.status().is_success() && response.headers().get(X_AMZ_VERSION_ID) != id.map(header_of).as_ref() {
             response = failed(Error::OutcomeUnknown).to_http_response().expect("an error is written to memory");
         }
         let xml = response.body().bytes().unwrap_or_default();

@@ -51,7 +51,7 @@ impl Call<'_> {
             // A repeat only gets its first answer.
             target.applied_despite(&no_such_bucket()).await?.ok_or_else(no_such_bucket)?;
         }
-        let write = self.with_chosen_id(&bucket, write).await?;
+        let write = self.with_chosen_id(&target.key, write).await?;
         let is_erasure = matches!(write.change, Change::Erase(_));
         let outcome = match &target.shared_id {
             Some(own) => self.write_with_shared_id(own, write).await?,

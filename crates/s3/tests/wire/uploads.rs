@@ -438,6 +438,45 @@ async fn a_copy_whose_answer_has_begun_before_its_node_knew_of_versioning_makes_
 }
 
 #[tokio::test]
+async fn a_copy_whose_answer_begins_early_names_the_version_that_a_rule_keeps_under_suspension() {
+    let server = Server::open().await;
+    let admin = server.access.authenticate(&Default::default()).await.unwrap();
+    server.set_versioning("Suspended").await;
+    server.access.set_rule(&admin, "docs/kept", Some(Default::default()), None).await.unwrap();
+    server.put("/docs/a", "text").await;
+    server.store.delay_users_puts(Duration::from_millis(2500));
+    let copy = async |name| {
+        let copy = server.request("PUT", &format!("/docs/{name}")).header("x-amz-copy-source", "docs/a");
+        let answer = copy.unsigned_header("user-agent", "aws-sdk-cpp/1.11").send().await;
+        assert!(answer.element("ETag").is_some() && answer.header("transfer-encoding").is_some(), "{}", answer.body);
+        let listed = server.get(&format!("/docs?prefix={name}&versions=")).await;
+        assert_eq!(Some(answer.header("x-amz-version-id").unwrap_or("null")), listed.element("VersionId"));
+        answer.header("x-amz-version-id").is_some()
+    };
+    assert_eq!(join_all(["kept", "other"].map(|name| copy(name))).await, [true, false]);
+}
+
+#[tokio::test]
+async fn a_copy_during_which_versioning_begins_succeeds_only_with_the_id_of_its_version() {
+    let server = Server::open().await;
+    server.put("/docs/a", "text").await;
+    server.store.delay_users_puts(Duration::from_secs(3));
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").header("idempotency-key", "one");
+    let copy = copy.unsigned_header("user-agent", "aws-sdk-cpp/1.11");
+    let enable = async {
+        sleep(Duration::from_millis(500)).await;
+        server.set_versioning("Enabled").await;
+        server.store.delay_users_puts(Duration::ZERO);
+    };
+    let (first, ()) = tokio::join!(copy.clone().send(), enable);
+    let (second, listed) = (copy.send().await, server.get("/docs?prefix=b&versions=").await);
+    assert!(second.element("ETag").is_some() && listed.body.matches("<Version>").count() == 1, "{}", listed.body);
+    for answer in [first, second].iter().filter(|answer| answer.element("ETag").is_some()) {
+        assert_eq!(Some(answer.header("x-amz-version-id").unwrap_or("null")), listed.element("VersionId"));
+    }
+}
+
+#[tokio::test]
 async fn an_abort_and_a_completion_never_both_succeed() {
     let race = async |steps: u32| {
         let (server, step) = (Server::open().await, Duration::from_millis(50));
