@@ -453,7 +453,7 @@ async fn a_copy_whose_answer_begins_early_names_the_version_that_a_rule_keeps_un
         assert_eq!(Some(answer.header("x-amz-version-id").unwrap_or("null")), listed.element("VersionId"));
         answer.header("x-amz-version-id").is_some()
     };
-    assert_eq!(join_all(["kept", "other"].map(|name| copy(name))).await, [true, false]);
+    assert_eq!(join_all(["kept", "other"].map(copy)).await, [true, false]);
 }
 
 #[tokio::test]
