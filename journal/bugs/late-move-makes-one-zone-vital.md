@@ -1,13 +1,28 @@
-# A move that can't end makes one zone vital (open)
+# A move that couldn't end made one zone vital
 
-**Found by** the round's record of requests under faults.
+**Found by** the round's record of requests under faults. Release 0.7.0 has it too.
 
-**How it shows.** Three zones have a replica each. One node is drained to another in its zone, and during the copies a drive is unmounted in a second zone.
-Seven of 34 ranges keep four voters, two of them in the first zone. When that zone is lost 45 s later, they refuse reads and writes, though two of their three replicas are up and one is whole.
-If the drive goes before the drain, all keys are served. `status` does say that the loss of one zone would stop those ranges. Release 0.7.0 does the same.
+**How it showed.** Three zones have a replica each. One node is drained to another in its zone, and during the copies a drive is unmounted in a second zone.
+Seven of 34 ranges kept four voters, two of them in the first zone. When that zone was lost 45 s later, they refused reads and writes, though two of their three replicas were up and one was whole.
 
-**The cause.** The learner gets a vote while the member that it replaces may not go. By reading, there are two ways, both in `replication/src/members.rs`: `end_late_move` promotes it,
-or `next_step` suspends the outgoing voter and then gives it its vote back. Neither looks at zones. Placement removes no voter while another member lacks values (`can_spare` in `placement/src/plan/repair.rs`),
-which lasts until the drive is back or rebuilt.
+**Cause.** A member that had to stay for its values also kept its vote. In a run that counted each 2 s, six ranges had four voters within 4 s, and two more at the learners' deadline of 20 s.
+The two are `end_late_move`, which promoted the learner and demoted nobody. The six fit the other way: the outgoing voter was suspended, and then got its vote back as any suspended member that answers did.
+Placement removed no voter while another member lacked values.
 
-**Open.** The case of the same name shows it.
+**Fix.** The vote and the copy are now given up separately. A majority of four contains one of any three, so a fourth vote never helps.
+
+| Who | Does |
+|---|---|
+| A late learner | Takes the vote of the member that it replaces |
+| A working member, while a voter lacks something | Stays, suspended (`is_wanted` in `replication/src/leaving.rs`) |
+| A suspended member | Gets its vote back only if the range is short of one or has a stand-in, or in the place of a voter that is to go |
+| Placement | Has one of four voters lose its vote at once. It no longer picks a lagging one that is alone in its zone |
+
+Giving the learner up would have been simpler. But its copy may be the second whole one, and on overloaded nodes the range would begin its move anew.
+
+**Cost.** A kept member takes entries, and so its node's room and speed, as the fourth voter did.
+
+**Left.** A member that returns to a range with a stand-in still votes beside it, until three others have caught up. If one of those lacks a drive, that lasts.
+
+**Tests.** `a_late_move_ends_with_three_voters_if_a_member_that_stays_lacks_something` and `a_fourth_voter_that_must_keep_its_copy_still_loses_its_vote` fail without the fix.
+Placement's is `of_four_voters_one_that_shares_a_zone_loses_its_vote_though_a_third_lacks_values`, and the model's `--changes shed`. On real nodes, 30 of 100 gets failed before, and none after.

@@ -18,6 +18,8 @@ pub enum Changes {
     Repair,
     /// The same, but replica 3 only joins the voters, and replica 2 then gets its vote back
     Join,
+    /// Of four voters, replica 2 loses its vote, and later takes that of replica 3
+    Shed,
     /// Replica 0 begins alone, and gains replica 1. A fork acts only after that, as it would lose the only copy before
     Grow,
 }
@@ -45,6 +47,8 @@ const PROMOTING: Members = members(0b1111, 0b0011, 0b1011);
 const RETIRED: Members = members(0b1111, 0b1011, 0b1011);
 const RETURNING: Members = members(0b1111, 0b1011, 0b1111);
 const FOUR: Members = members(0b1111, 0b1111, 0b1111);
+const SHEDDING: Members = members(0b1111, 0b1111, 0b1011);
+const SWAPPING_BACK: Members = members(0b1111, 0b1011, 0b0111);
 const MOVED: Members = members(0b1011, 0b1011, 0b1011);
 const ALONE: Members = members(0b0001, 0b0001, 0b0001);
 const TEACHING: Members = members(0b0011, 0b0001, 0b0001);
@@ -61,6 +65,7 @@ impl Changes {
             Self::Move => &[THREE, LEARNING, SWAPPING, RETIRED, MOVED],
             Self::Repair => &[LEARNING_BESIDE_SUSPENDED, PROMOTING, RETIRED, MOVED],
             Self::Join => &[LEARNING_BESIDE_SUSPENDED, PROMOTING, RETIRED, RETURNING, FOUR],
+            Self::Shed => &[FOUR, SHEDDING, RETIRED, SWAPPING_BACK, LEARNING],
             Self::Grow => &[ALONE, TEACHING, PAIRING, TWO],
         }
     }

@@ -43,6 +43,11 @@ fn a_predecessor_does_no_harm_when_a_learner_joins_the_voters_and_nobody_leaves(
 }
 
 #[test]
+fn a_predecessor_does_no_harm_when_a_fourth_voter_is_suspended_and_later_replaces_another() {
+    holds("--changes shed --elections 0 --writes 0 --replica 2", &[FENCED, LAST_CHANGE]);
+}
+
+#[test]
 fn a_predecessor_does_no_harm_when_a_replica_parks() {
     holds("--parkings 1 --replica 1 --writes 0 --elections 0", &[FENCED, BY_TRUSTEE]);
     holds("--parkings 1 --forks 0", &[BY_TRUSTEE]);

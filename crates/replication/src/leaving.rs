@@ -11,13 +11,24 @@ use oncekv_wire::FollowerState;
 
 impl Group {
     pub(crate) fn may_go(&self, node: NodeId, around: &impl Surroundings) -> bool {
-        self.has_copies_beside(node, |voter| self.state_of(voter, around) == Some(FollowerState::Sound))
+        !self.is_wanted(node, around)
+            && self.has_copies_beside(node, |voter| self.state_of(voter, around) == Some(FollowerState::Sound))
     }
 
     /// Whether it may once the others have answered this leader, and have its latest entries.
     pub(crate) fn may_soon_go(&self, node: NodeId, around: &impl Surroundings) -> bool {
-        let lacks_nothing = |voter| self.last_state_of(voter).is_none_or(|state| state == FollowerState::Sound);
-        self.has_copies_beside(node, |voter| around.is_able(voter) && lacks_nothing(voter))
+        !self.is_wanted(node, around) && self.has_copies_beside(node, |voter| self.lacks_nothing(voter, around))
+    }
+
+    /// A working replica is not given up while a voter lacks something, though two copies would be safe. One that is only
+    /// behind is not waited for: on an overloaded node it might never catch up.
+    pub(crate) fn is_wanted(&self, node: NodeId, around: &impl Surroundings) -> bool {
+        let is_working = self.keeps_up(node, around) && !self.range().is_stand_in(node);
+        is_working && !self.range().voters().all(|voter| voter == node || self.lacks_nothing(voter, around))
+    }
+
+    fn lacks_nothing(&self, voter: NodeId, around: &impl Surroundings) -> bool {
+        around.is_able(voter) && self.last_state_of(voter).is_none_or(|state| state == FollowerState::Sound)
     }
 
     /// The leader must be one of them, since otherwise a follower that has just said so may since have got entries without

@@ -7,6 +7,9 @@
 //! A voter that stays silent is *suspended* in the same way, but not removed. Every commit then needs both of the
 //! other two, so each can vouch for the other after a reboot. The price is that if one of them fails before the third
 //! has its vote back, or a [stand-in](crate::stand_ins) has taken its place, the range waits for that one.
+//!
+//! A member that must [stay for its values](crate::leaving) is suspended too. Four voters bear no more failures than any three
+//! of them, and two of the four may share a zone.
 
 use crate::{Command, Group, Surroundings};
 use oncekv_types::{Descriptor, Epoch, LogIndex, Member, NodeId, REPLICAS, ReplicaId, Role, StandIn};
@@ -28,13 +31,23 @@ impl Group {
     ) -> Option<Step> {
         match (add, remove) {
             (None, Some(node)) if self.range().is_learner(node) => Some(self.without(node)),
-            (None, Some(node)) if !self.may_go(node, around) => None,
             (Some((node, born)), replaces) if !self.range().has_stand_in() => {
                 self.add_learner(node, born, replaces, None)
             }
-            (None, Some(node)) if self.range().member(node).is_some() => self.swap(None, Some(node), around),
+            (None, Some(node)) if self.range().member(node).is_some() => self.shed(node, around),
             _ => None,
         }
+    }
+
+    /// A voter that can't go yet still loses its vote, if three others are there to have one.
+    fn shed(&self, node: NodeId, around: &impl Surroundings) -> Option<Step> {
+        let range = self.range();
+        let is_full_voter = range.voters().any(|voter| voter == node) && !range.has_stand_in();
+        let others = range.voters().filter(|&voter| voter != node && around.is_able(voter)).count();
+        let needs_heir = is_full_voter && range.voters().count() <= REPLICAS;
+        let heir = range.suspended().find(|&it| needs_heir && self.keeps_up(it, around));
+        let is_spare = is_full_voter && others + usize::from(heir.is_some()) >= REPLICAS;
+        self.swap(heir, Some(node), around).filter(|_| is_spare || self.may_go(node, around))
     }
 
     pub(crate) fn add_learner(
@@ -78,9 +91,10 @@ impl Group {
             return self.see_off(retired.node, around);
         }
         // It need not have caught up: it is then a voter that lags, as it would be had it never been suspended. But
-        // beside three voters, a fourth that takes no entries would make each of them vital.
+        // beside three voters, a fourth that takes no entries would make each of them vital. It only relieves a stand-in.
         let is_short = range.voters().count() < REPLICAS;
-        let is_back = |&node: &NodeId| around.is_able(node) && (is_short || self.is_following(node));
+        let relieves = |node| range.has_stand_in() && self.is_following(node);
+        let is_back = |&node: &NodeId| around.is_able(node) && (is_short || relieves(node));
         let restore = range.suspended().find(is_back).map(|node| (Some(node), None));
         let is_away = |&node: &NodeId| is_absent(node) || (range.has_stand_in() && is_gone(node));
         let absent = range.voters().find(is_away).filter(|_| !is_short);
@@ -88,21 +102,7 @@ impl Group {
         change
             .and_then(|(incoming, outgoing)| self.swap(incoming, outgoing, around))
             .or_else(|| self.move_on(around, is_gone))
-            .or_else(|| self.end_late_move(around))
             .or_else(|| self.end_standing_in(around))
-    }
-
-    /// A learner that is still behind at its deadline goes. One that only waits for other members to get what they lack
-    /// is a copy worth keeping, so it joins the voters, and placement finds a member too many.
-    fn end_late_move(&self, around: &impl Surroundings) -> Option<Step> {
-        let range = self.range();
-        let learner = range.nodes().find(|&node| range.is_learner(node) && self.is_past_deadline(node, around))?;
-        // Beside a voter that is away, a fourth would make each of the others vital. That one's suspension ends the wait.
-        let has_seat = range.voters().all(|node| around.is_able(node));
-        match self.is_near(learner, around) || self.only_lacks_values(learner, around) {
-            true => self.swap(Some(learner), None, around).filter(|_| has_seat),
-            false => Some(self.without(learner)),
-        }
     }
 
     /// The next step for a retired member. One that may have a value's last copy stays, as a suspended one does.
@@ -128,19 +128,37 @@ impl Group {
         // A value may have no copy left. That must not keep new writes from getting theirs, where no live node has to leave.
         let is_idle = |node| is_gone(node) && range.suspended().any(|it| it == node);
         let only_adds = replaces.is_none_or(is_idle) && self.only_lacks_values(learner, around);
-        if is_gone(learner) || misdirected {
+        // While a suspension leaves it short of voters, no other voter can be spared. So the learner only joins them.
+        let is_short = range.voters().count() < REPLICAS && range.suspended().next().is_some();
+        let leaves = replaces.filter(|&node| !(is_short && range.voters().any(|voter| voter == node)));
+        let step = if is_gone(learner) || misdirected {
             Some(self.without(learner))
         } else if range.is_stand_in(learner) && !self.has_seat_for_stand_in(around) {
             None
         } else if only_adds || self.keeps_up(learner, around) {
-            // While a suspension leaves it short of voters, no other voter can be spared. So the learner only joins them.
-            let is_short = range.voters().count() < REPLICAS && range.suspended().next().is_some();
-            let is_needed = |node| is_short && range.voters().any(|voter| voter == node);
-            self.swap(Some(learner), replaces.filter(|&node| !is_needed(node)), around)
+            self.swap(Some(learner), leaves, around).filter(|_| !leaves.is_some_and(|it| self.is_wanted(it, around)))
         } else {
             // A dead voter is suspended at once, so that a voter that reboots meanwhile need not wait for it. It stays a member,
             // since the copy may never end, and it may come back.
-            self.swap(None, Some(replaces.filter(|&node| is_gone(node) && !is_idle(node))?), around)
+            let dead = replaces.filter(|&node| is_gone(node) && !is_idle(node));
+            dead.and_then(|node| self.swap(None, Some(node), around))
+        };
+        step.or_else(|| self.end_late_move(learner, leaves, around))
+    }
+
+    /// A learner that is still behind at its deadline goes. One that only waits for members to get what they lack is a copy
+    /// worth keeping. So it takes the vote, and the member that it replaces stays without.
+    fn end_late_move(&self, learner: NodeId, leaves: Option<NodeId>, around: &impl Surroundings) -> Option<Step> {
+        if !self.is_past_deadline(learner, around) {
+            return None;
+        }
+        // The suspension of a voter that is away ends the wait.
+        let has_seat = self.range().voters().all(|node| around.is_able(node));
+        // The learner may be the only one that can take over. Placement then finds a voter too many.
+        let leaves = leaves.filter(|&node| node != self.node() || self.successor(around, |_| true).is_some());
+        match self.is_near(learner, around) || self.only_lacks_values(learner, around) {
+            true => self.swap(Some(learner), leaves, around).filter(|_| has_seat),
+            false => Some(self.without(learner)),
         }
     }
 
@@ -166,15 +184,9 @@ impl Group {
             node if node == outgoing => Role::Outgoing,
             _ => member.role,
         });
-        let mut staying = members.iter().filter(|member| member.role.stays() || member.role == Role::Suspended);
         let joint = Descriptor { members: members.clone(), ..self.range().clone() };
-        // A working replica is not given up while another lacks something. But one that is only behind need not be
-        // waited for if a replica that keeps up comes in: on an overloaded node it might never catch up.
-        let is_safe = |node| if incoming.is_some() { self.is_sound(node, around) } else { self.keeps_up(node, around) };
-        let is_working_copy = |node| self.keeps_up(node, around) && !self.range().is_stand_in(node);
-        let needless_risk = outgoing.is_some_and(is_working_copy) && !staying.all(|member| is_safe(member.node));
         let works = joint.has_quorum(|node| around.is_able(node) && self.matched(node) > LogIndex(0));
-        (works && !needless_risk).then(|| self.step_to(members))
+        works.then(|| self.step_to(members))
     }
 
     /// For a learner, or a member with no vote that [may go](Self::may_go).

@@ -62,12 +62,18 @@ impl Planner<'_> {
             fill = Some(self.stand_in_to_fill(range)?);
             (Kind::Short, None)
         } else if homes.len() > REPLICAS {
-            let suspended = find(&|node| descriptor.suspended().any(|it| it == node.id));
+            let is_suspended = |node: &Node| descriptor.suspended().any(|it| it == node.id);
             // Left with two that it can't reach, it would only lose its vote.
             let cut_off = find(&|node| homes.iter().filter(|&&other| node.is_apart_from(self.node(other))).count() > 1);
-            let useless = dead.or(suspended).or(cramped).or(cut_off);
-            let worst = useless.or(draining).or(find(&lags)).or(sharing(|node| node.host));
-            (Kind::Surplus, worst.or(sharing(|node| node.zone)).or(homes.last().copied()))
+            let idle = find(&|node| lags(node) && is_suspended(node));
+            let useless = dead.or(idle).or(cramped).or(find(&|node| lags(node) && node.draining)).or(cut_off);
+            let keeps_zones = |node: &Node| {
+                let rest = Vec::from_iter(homes.iter().copied().filter(|&slot| self.node(slot).id != node.id));
+                self.zones_of(&rest) >= self.zones_of(homes).min(REPLICAS)
+            };
+            let worst = useless.or(find(&is_suspended)).or(draining).or(find(&|node| lags(node) && keeps_zones(node)));
+            let twin = sharing(|node| node.host).or(sharing(|node| node.zone));
+            (Kind::Surplus, worst.or(twin).or(homes.last().copied()))
         } else if dead.is_some() || (homes.len() < REPLICAS && self.has_spare_host(homes) && !self.is_paused) {
             (Kind::Short, dead)
         } else if let Some(slot) = sharing(|node| node.host) {
@@ -85,9 +91,15 @@ impl Planner<'_> {
         let sound = homes.iter().map(|&slot| self.node(slot)).filter(is_sound).count();
         // While a member that stays is away, the one that would go may be all that makes a majority.
         let is_full_voter = |slot| descriptor.full_voters().any(|node| node == self.node(slot).id);
-        let can_spare = kind == Kind::Short
-            || !remove.is_some_and(is_full_voter)
-            || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
+        let is_kept = |slot| !lags(self.node(slot)) && !descriptor.is_stand_in(self.node(slot).id);
+        let mut staying = homes.iter().copied().filter(|&slot| Some(slot) != remove);
+        let is_away = |slot| matches!(self.condition(range, self.node(slot)), Condition::Absent | Condition::GivenUp);
+        let can_spare = match remove.filter(|&slot| kind != Kind::Short && (is_full_voter(slot) || is_kept(slot))) {
+            None => true,
+            // It need only lose its vote. Its leader keeps it while another lacks something.
+            Some(slot) if is_full_voter(slot) && descriptor.full_voters().count() > REPLICAS => !staying.any(is_away),
+            Some(_) => !staying.any(|slot| self.is_ailing(range, slot)),
+        };
         can_spare.then_some(Flaw { sound, kind, remove, fill })
     }
 

@@ -148,6 +148,31 @@ fn a_first_load_is_split_at_once_and_a_move_is_given_up_when_one_part_gets_it_al
 }
 
 #[test]
+fn of_four_voters_one_that_shares_a_zone_loses_its_vote_though_a_third_lacks_values() {
+    let mut story = Story::new(4);
+    let zoned = |node: usize| NodeInfo { zone: format!("z{}", node % 3), ..info(node) };
+    story.coordinator.set_roster(story.now, (0..4).map(zoned).collect(), Vec::new());
+    story.reporters = (0..4).map(|node| Reporter::new(zoned(node), BootId(1), Epoch(7))).collect();
+    story.metrics[1].disk.tiers.get_or_insert_default().unreachable_bytes = 1 << 20;
+    let mut four = RangeReport { lagging: vec![id(1)], ..range(1, Span::all(), 1, &[2, 0, 1, 3]) };
+    let removed = |story: &mut Story, report: &RangeReport| {
+        story.reporters[2].set_range(report.clone());
+        (0..10).flat_map(|_| story.second(&[0, 1, 2, 3])).find_map(|order| match order {
+            Order::Move { add: None, remove, .. } => remove,
+            _ => None,
+        })
+    };
+    let twin = removed(&mut story, &four).expect("it keeps four voters");
+    assert!([id(0), id(3)].contains(&twin));
+
+    four.route.range.members.iter_mut().filter(|it| it.node == twin).for_each(|it| it.role = Role::Suspended);
+    four.route.range.generation = Generation(2);
+    assert_eq!(removed(&mut story, &four), None, "it has the third whole copy");
+    story.metrics[1].disk.tiers = None;
+    assert_eq!(removed(&mut story, &RangeReport { lagging: Vec::new(), ..four }), Some(twin));
+}
+
+#[test]
 fn a_deposed_leader_does_not_win() {
     let mut story = Story::new(3);
     story.second(&[0, 1, 2]);

@@ -22,9 +22,49 @@ fn cast(cluster: &mut Cluster) -> [usize; 3] {
     [stays, leaves, new]
 }
 
-fn begin_move(cluster: &mut Cluster, leaves: usize, new: usize) {
-    let (before, add, remove) = (range(cluster), Some((cluster.id(new), Epoch::default())), Some(cluster.id(leaves)));
+fn order(cluster: &mut Cluster, add: Option<usize>, remove: Option<usize>) {
+    let (add, remove) = (add.map(|it| (cluster.id(it), Epoch::default())), remove.map(|it| cluster.id(it)));
+    let before = range(cluster);
     cluster.script.orders = Some(vec![Order::Move { range: before.id, generation: before.generation, add, remove }]);
+}
+
+fn begin_move(cluster: &mut Cluster, leaves: usize, new: usize) {
+    order(cluster, Some(new), Some(leaves));
+}
+
+/// From now on the member tells its leader this of itself.
+fn claim(cluster: &mut Cluster, node: usize, claimed: FollowerState) {
+    let replica = range(cluster).member(cluster.id(node)).unwrap().replica;
+    cluster.script.alter = Some(Box::new(move |_, message| {
+        if let Message::Group(GroupMessage { from, body: Body::HeartbeatReply { state, .. }, .. }) = message
+            && *from == replica
+        {
+            *state = claimed;
+        }
+    }));
+    cluster.set_load(Some(Load { write_percent: 100, ..Load::default() }));
+    cluster.sleep(secs(1));
+}
+
+#[track_caller]
+fn assert_three_voters(cluster: &mut Cluster, suspended: Option<usize>) {
+    let range = range(cluster);
+    assert!(range.is_settled() && range.voters().count() == 3, "{range:?}");
+    assert!(range.suspended().eq(suspended.map(|node| cluster.id(node))), "{range:?}");
+}
+
+/// The member keeps its copy with no vote for as long as another lacks something.
+fn assert_stays_until_all_are_sound(cluster: &mut Cluster, node: usize) {
+    assert_three_voters(cluster, Some(node));
+    order(cluster, None, Some(node));
+    cluster.sleep(secs(3));
+    assert_three_voters(cluster, Some(node));
+    cluster.script.alter = None;
+    cluster.sleep(secs(2));
+    order(cluster, None, Some(node));
+    cluster.sleep(secs(3));
+    assert_three_voters(cluster, None);
+    cluster.set_load(None);
 }
 
 /// Sixteen callers put as fast as the voters' disks take it, while the learner's has this part of their speed.
@@ -108,25 +148,48 @@ fn a_learner_that_never_comes_near_is_given_up() {
 }
 
 #[test]
-fn a_learner_joins_the_voters_if_a_member_that_stays_never_ends_its_copy() {
+fn a_late_move_ends_with_three_voters_if_a_member_that_stays_lacks_something() {
+    for state in [FollowerState::CatchingUp, FollowerState::Repairing] {
+        tell(Shape::default(), |cluster| {
+            let [stays, leaves, new] = cast(cluster);
+            claim(cluster, stays, state);
+            begin_move(cluster, leaves, new);
+            cluster.sleep(secs(10));
+            assert!(range(cluster).is_learner(cluster.id(new)), "{:?}", range(cluster));
+            cluster.sleep(secs(30));
+            assert_stays_until_all_are_sound(cluster, leaves);
+        });
+    }
+}
+
+/// Returns the member that lacks values, and the one that is suspended.
+fn shed_a_fourth_vote(cluster: &mut Cluster) -> [usize; 2] {
+    let [stays, leaves, new] = cast(cluster);
+    claim(cluster, stays, FollowerState::Repairing);
+    order(cluster, Some(new), None);
+    cluster.sleep(secs(8));
+    assert_eq!(range(cluster).voters().count(), 4);
+    order(cluster, None, Some(leaves));
+    cluster.sleep(secs(3));
+    [stays, leaves]
+}
+
+#[test]
+fn a_fourth_voter_that_must_keep_its_copy_still_loses_its_vote() {
     tell(Shape::default(), |cluster| {
-        let [stays, leaves, new] = cast(cluster);
-        let copier = range(cluster).member(cluster.id(stays)).unwrap().replica;
-        cluster.script.alter = Some(Box::new(move |_, message| {
-            if let Message::Group(GroupMessage { from, body: Body::HeartbeatReply { state, .. }, .. }) = message
-                && *from == copier
-            {
-                *state = FollowerState::CatchingUp;
-            }
-        }));
-        cluster.set_load(Some(Load { write_percent: 100, ..Load::default() }));
-        cluster.sleep(secs(1));
-        begin_move(cluster, leaves, new);
-        cluster.sleep(secs(10));
-        assert!(range(cluster).is_learner(cluster.id(new)), "{:?}", range(cluster));
-        cluster.sleep(secs(30));
-        let after = range(cluster);
-        assert!(after.is_settled() && after.voters().count() == 4, "{after:?}");
+        let [_, leaves] = shed_a_fourth_vote(cluster);
+        assert_stays_until_all_are_sound(cluster, leaves);
+    });
+}
+
+#[test]
+fn a_member_that_was_kept_for_its_copy_takes_the_vote_of_one_that_is_to_go() {
+    tell(Shape::default(), |cluster| {
+        let [stays, _] = shed_a_fourth_vote(cluster);
+        order(cluster, None, Some(stays));
+        cluster.sleep(secs(3));
+        assert_three_voters(cluster, None);
+        assert!(range(cluster).member(cluster.id(stays)).is_none());
         cluster.set_load(None);
         cluster.script.alter = None;
     });
