@@ -20,8 +20,9 @@
 //! another cluster answers counts as unreachable.
 //!
 //! While a node answers writes a quarter of a second later than it can, the client sends it fewer at a time. The rest
-//! wait in the client, and go elsewhere if their range does. Under a lasting overload the newest go first. Dropping a
-//! request's future withdraws it if the node has not begun it; [`Builder::deadline`] and [`Builder::bulk`] help further.
+//! wait in the client, and go elsewhere if their range does. The oldest go first, or the newest while callers give up.
+//! Dropping a request's future withdraws it if the node has not begun it; [`Builder::deadline`] and [`Builder::bulk`]
+//! help further.
 //!
 //! # What a put sends
 //!

@@ -376,7 +376,7 @@ impl Transport {
             loop {
                 // Thousands may wait then, and looking would take all of the client's time.
                 let is_overloaded = window.is_overloaded();
-                let caller = scopeguard::guard((), |()| window.note_departure());
+                let caller = scopeguard::guard((), |()| window.note_departure(began));
                 let entered = timeout(if is_overloaded { CROWD_LOOKS_EVERY } else { LOOK_EVERY }, &mut entering).await;
                 scopeguard::ScopeGuard::into_inner(caller);
                 match entered {

@@ -4,7 +4,8 @@
 //! doubles with each round of prompt answers, and halves with each round of late ones. See `journal/first-load.md`.
 //!
 //! The oldest write goes first, which is fair. But under a lasting overload that makes every write as late as the line is
-//! long, and callers that give up then get nothing done. So while they do, or the line is long, the newest goes first.
+//! long, and callers that give up then get nothing done. So while they do, the newest goes first. But it passes no write
+//! whose caller has shown more patience than theirs: a fixed crowd would never get to that one.
 
 use std::{
     collections::BTreeMap,
@@ -23,8 +24,8 @@ const WAITING_PER_OPEN: usize = 3;
 const LATE_BY: Duration = Duration::from_millis(250);
 /// A window that has had no answer for this long may be full of writes to one range, which is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// The line is long if its oldest write has waited for this long. It is also how long a caller that gave up is remembered.
-const LONG_WAIT: Duration = Duration::from_secs(2);
+/// A refusal, or a caller that gave up.
+const REMEMBERED_FOR: Duration = Duration::from_secs(2);
 
 pub(crate) struct Window(Mutex<State>);
 
@@ -33,9 +34,10 @@ struct State {
     open: usize,
     quickest: Duration,
     answered: Option<Instant>,
-    /// When a caller last gave up on a write that was open, and on one that was in line.
+    /// When a caller last gave up on a write that was open.
     gave_up: Option<Instant>,
-    left_line: Option<Instant>,
+    /// When one last gave up on any write, and how long it had waited.
+    left: Option<(Instant, Duration)>,
     /// When the node last said that it is overloaded. It is kept for as long as writes wait.
     refused: Option<Instant>,
     /// The oldest write first, wherever it has waited before.
@@ -50,6 +52,8 @@ struct InLine<'a>(&'a Window, Place);
 /// One open write. Dropping it lets the next one in.
 pub(crate) struct Pass {
     window: Arc<Window>,
+    /// When its caller made the write, and when that got its turn.
+    began: Instant,
     since: Instant,
     /// Its write has begun, and has not ended.
     is_in_use: bool,
@@ -64,7 +68,7 @@ impl Default for Window {
             quickest: Duration::MAX,
             answered: None,
             gave_up: None,
-            left_line: None,
+            left: None,
             refused: None,
             line,
             last_ticket: 0,
@@ -90,9 +94,9 @@ impl Window {
         self.state().is_overloaded()
     }
 
-    /// A caller has given up on a write that was in line.
-    pub fn note_departure(&self) {
-        self.state().left_line = Some(Instant::now());
+    /// A caller has given up on a write that it had made at `began`, and that was in line.
+    pub fn note_departure(&self, began: Instant) {
+        self.state().note_departure(began);
     }
 
     /// Whether a write has only just been stored.
@@ -115,8 +119,8 @@ impl Window {
             let mut state = self.state();
             if state.line.is_empty() && state.has_room() {
                 state.open += 1;
-                state.refused.take_if(|at| at.elapsed() >= LONG_WAIT);
-                return Pass { window: self.clone(), since: Instant::now(), is_in_use: true };
+                state.refused.take_if(|at| at.elapsed() >= REMEMBERED_FOR);
+                return Pass { window: self.clone(), began, since: Instant::now(), is_in_use: true };
             }
             let (sender, turn) = oneshot::channel();
             state.last_ticket += 1;
@@ -134,14 +138,14 @@ impl Window {
     fn admit(self: &Arc<Self>) {
         // A pass that comes too late is dropped, so the lock must be free by then.
         let admit_next = || self.state().admit_next();
-        while let Some(next) = admit_next() {
-            next.send(Pass { window: self.clone(), since: Instant::now(), is_in_use: false }).ok();
+        while let Some((began, next)) = admit_next() {
+            next.send(Pass { window: self.clone(), began, since: Instant::now(), is_in_use: false }).ok();
         }
     }
 }
 
 fn is_recent(event: Option<Instant>) -> bool {
-    event.is_some_and(|at| at.elapsed() < LONG_WAIT)
+    event.is_some_and(|at| at.elapsed() < REMEMBERED_FOR)
 }
 
 impl State {
@@ -166,12 +170,16 @@ impl State {
         self.width = LEAST_WIDTH.max(self.width - 0.5);
     }
 
-    fn admit_next(&mut self) -> Option<oneshot::Sender<Pass>> {
+    fn note_departure(&mut self, began: Instant) {
+        self.left = Some((Instant::now(), began.elapsed()));
+    }
+
+    fn admit_next(&mut self) -> Option<(Instant, oneshot::Sender<Pass>)> {
         let (&(oldest, _), _) = self.line.first_key_value().filter(|_| self.has_room())?;
-        let is_hopeless = oldest.elapsed() > LONG_WAIT || is_recent(self.gave_up.max(self.left_line));
-        let (_, next) = if is_hopeless { self.line.pop_last() } else { self.line.pop_first() }?;
+        let is_hopeless = self.left.is_some_and(|(at, waited)| is_recent(Some(at)) && oldest.elapsed() <= 2 * waited);
+        let ((began, _), next) = if is_hopeless { self.line.pop_last() } else { self.line.pop_first() }?;
         self.open += 1;
-        Some(next)
+        Some((began, next))
     }
 }
 
@@ -197,7 +205,10 @@ impl Drop for Pass {
     fn drop(&mut self) {
         let mut state = self.window.state();
         state.open -= 1;
-        state.gave_up = self.is_in_use.then(Instant::now).or(state.gave_up);
+        if self.is_in_use {
+            state.gave_up = Some(Instant::now());
+            state.note_departure(self.began);
+        }
         drop(state);
         self.window.admit();
     }
@@ -269,16 +280,26 @@ mod tests {
         assert!(young.now_or_never().is_some());
     }
 
+    /// Whether a write that has waited for so many seconds goes before a new one, once an open one of 10 s has ended so.
+    fn goes_first(waited_s: u64, end: fn(Pass)) -> bool {
+        let (window, start) = (Arc::new(Window::default()), Instant::now());
+        let enter = |seconds| Box::pin(window.clone().enter(start - Duration::from_secs(seconds)));
+        let mut open: Vec<_> = (0..FIRST_WIDTH as usize).map(|_| enter(10).now_or_never()).collect();
+        let [mut old, mut young] = [waited_s, 0].map(enter);
+        assert!([&mut old, &mut young].into_iter().all(|write| write.now_or_never().is_none()));
+        end(open.pop().flatten().unwrap());
+        let passes = [&mut old, &mut young].map(|write| write.now_or_never());
+        assert_ne!(passes[0].is_some(), passes[1].is_some());
+        passes[0].is_some()
+    }
+
     #[test]
-    fn the_newest_goes_next_once_a_caller_has_given_up_or_the_line_is_long() {
-        for (oldest_waited, end) in [(Duration::ZERO, drop as fn(Pass)), (2 * LONG_WAIT, Pass::failed)] {
-            let window = Arc::new(Window::default());
-            let enter = |began| Box::pin(window.clone().enter(began));
-            let mut open: Vec<_> = (0..FIRST_WIDTH as usize).map(|_| enter(Instant::now()).now_or_never()).collect();
-            let [mut old, mut young] = [Instant::now() - oldest_waited, Instant::now()].map(enter);
-            assert!([&mut old, &mut young].into_iter().all(|write| write.now_or_never().is_none()));
-            end(open.pop().flatten().unwrap());
-            assert!((&mut old).now_or_never().is_none() && young.now_or_never().is_some());
-        }
+    fn the_newest_goes_next_once_a_caller_has_given_up() {
+        assert!(!goes_first(1, drop) && !goes_first(9, drop));
+    }
+
+    #[test]
+    fn no_write_of_a_patient_caller_starves() {
+        assert!(goes_first(9, Pass::failed) && goes_first(25, drop));
     }
 }
