@@ -13,6 +13,7 @@ Each figure is from a test with that one rule switched off, and then on. Placeme
 | Rule | Where | Without it | With it |
 |---|---|---|---|
 | A pressing split goes before any move | Nine nodes, a drain, and a range that gets hot | No split in 45 s | 10 and 11 s |
+| A move's time shrinks with its range's load | Model: a drain, and a range that gets 3.3 nodes' load | No split in 5 s | A split within 5 s |
 | Puts wait for a late learner | Simulator: its disk has 70% of the voters' speed | Still a learner after 20 s | It has moved |
 | A learner has a deadline | Simulator: it gets no entry, or a member that stays never ends its copy | Still a learner after 40 s | Gone, or a voter |
 | Strain must last 30 s | Model: 20 s of strain | The node loses a replica | It loses none |
@@ -22,7 +23,7 @@ Each figure is from a test with that one rule switched off, and then on. Placeme
 | An election's time doubles | Simulator: writes of 0.4 s | No leader in 60 s | 2.5 s |
 | Placement needn't wait for its first entry | Simulator: the system range's entries are held up | No placement | Within 3 s |
 
-The second and third rows were switched off together, in stories that each need only one. Together, the rules for strain and backlog took copying [on 48 machines](sudden-load.md) from 7 to 10% down to at most 0.4%.
+The third and fourth rows were switched off together, in stories that each need only one. Together, the rules for strain and backlog took copying [on 48 machines](sudden-load.md) from 7 to 10% down to at most 0.4%.
 
 ## On one machine
 
@@ -66,5 +67,4 @@ Nodes still try to hand over by themselves for stalls, 20 to 45 ranges a second 
 ## What is open
 
 - A learner's first copy has no deadline, only its pace. It is given up if its node fails or fills, or its range must split.
-- A move that has become a fourth voter stays so until a member can go.
 - [A sudden load](sudden-load.md#what-stands-in-the-way) has what 48 machines showed.

@@ -67,6 +67,7 @@ Since 0.7.0 had passed, we raised the rate, and then took cores away: each node 
 ## What stands in the way
 
 1. **A range with two to four nodes' load waits 10 s for its move,** which is enough to put its followers behind for long. A lower limit [gave up good moves](first-load.md#wrong-guesses). A split that keeps its learner would need neither limit.
+   Since these runs, [the wait shrinks as the load grows](bugs/hot-range-waits-for-its-move.md), which has not been timed on separate machines.
 2. **A range doesn't leave overloaded nodes while one of its members copies it anew.** The move's last step waits for that member, up to its deadline.
 3. **A load that ends sets off moves.** Limits are shares of the whole load, so the last clients' ranges count as far too busy once the others have stopped. That ordered moves of 1.4 and 2.2 GB in two runs.
 4. **The loop,** which runs 85% of the time at 320,000 a second while 3.5 cores are idle.

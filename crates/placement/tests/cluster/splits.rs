@@ -71,9 +71,8 @@ fn a_drain_ends_though_its_range_is_always_due_a_split_that_never_comes() {
     cluster.run_until(200, |cluster| cluster.nodes[&NodeId::of("n1")].replicas == 0);
 }
 
-/// A known issue. On real machines, its followers fall far behind in the 10 s that the move gets.
+/// On real machines, its followers fell far behind in the 10 s that a move otherwise gets.
 #[test]
-#[should_panic(expected = "not done after 5 s")]
 fn a_moving_range_that_gets_the_load_of_three_nodes_splits_at_once() {
     let mut cluster = Layout { copy_bytes_per_s: 10, range_bytes: MIB, ..Layout::new(3, 1) }.build();
     cluster.add_nodes(7);
