@@ -137,8 +137,8 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     }
     gather_logs(cx, repair, &lost, &sources, &mut remains).await?;
     let open = super::open_batches::keys(cx, &lost.span, &others).await?;
-    let ended = super::open_batches::ended(cx, &lost.span, &others).await?;
-    for key in BTreeSet::from_iter(ended.into_iter().flat_map(|note| [note.own, note.other]).chain(open)) {
+    remains.ended = super::open_batches::ended(cx, &lost.span, &others).await?;
+    for key in open {
         remains.note(key, oncekv_service::Setback::Torn);
     }
     await_room_for_receipts(cx, &lost.span, &remains).await?;
@@ -388,7 +388,7 @@ pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
     let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
     let parts = cx.with(|replicas, _| replicas::suspects::intact_parts(replicas, &view, &span))?;
     let list = move |view: &View| page_of_items(view.items(&span), limit, |record| Some(&record.item));
-    let (records, next) = cx.unless_stalled(cx.read_index(&view, list)).await??;
+    let (records, next) = cx.read_index(&view, list).await?;
     let (unreadable, intact): (Vec<_>, Vec<_>) = records.into_iter().partition(|(_, record)| record.needs_repair());
     let unreadable = unreadable.into_iter().map(|(key, record)| (key, record.item, record.as_of)).collect();
     let (items, as_of) = intact.into_iter().map(|(key, record)| ((key, record.item), record.as_of)).unzip();
