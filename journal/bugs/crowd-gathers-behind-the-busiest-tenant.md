@@ -27,5 +27,4 @@ A crowd whose open puts take the disks over half a second, or so, still gathers.
 
 **Tests.** `a_fixed_crowd_that_saves_for_many_tenants_does_not_gather_behind_the_busiest` fails without the fix. `many_light_tenants_keep_their_speed_beside_an_import` guards the other side.
 
-**Open, and older.** Beside five imports at once, most of the light tenants' puts take 100 to 500 ms in the simulator, and about 1% get 429. With three imports one seed of four had 8 to 13% refused. That is the same with this fix and without.
-We guess that the imports' rations add up, and that the busiest light tenant then counts as hungry. `many_light_tenants_keep_their_speed_beside_several_imports` is expected to fail.
+An older bug beside [several imports](several-imports-slow-light-tenants.md) was fixed later.

@@ -1,4 +1,4 @@
-# After a stall, a node stays behind while saves take all of the disks (partly open)
+# After a stall, a node stays behind while saves take all of the disks
 
 **Found** while [failed saves](saturated-cluster-fails-saves.md) were traced. Release 0.6.0 has it too.
 
@@ -33,7 +33,10 @@ Three real nodes with disks of 20 MiB/s had a fixed crowd of 48, and one stood s
 
 **Cost.** On those nodes, saves fell by 10 to 15% for 5 s, and the worst second's p99 was 1.7 to 2.0 s, against 1.2 s. In the simulator, the worst 2 s had a third to two thirds of the saves.
 
-**Still open.** The node leads nothing until the load falls. Placement has since stopped ordering hand-overs to a node that is backlogged (`has_rested` in `plan/leaders.rs`), so that hand-over was taken out again.
-Both would have to make the exception. And a node that *copies* its ranges gets no credits, so a refill on saturated disks is as slow as it was.
+**Leading again.** Placement had since stopped ordering hand-overs to a backlogged node, so the hand-over was taken out for a time. Now both it and the leader make the exception.
+The node must have been backlogged for 5 s without a break, which tells saturation from a stall, and lag in no range. The leader's disk must be saturated too. The story passes in 12 seeds of 12. That has not been timed on real nodes.
 
-**Tests.** `a_node_whose_disk_has_stalled_catches_up_though_a_fixed_crowd_saturates_the_disks`. Its sibling `…leads_again…` is expected to fail.
+**Still open.** A refill or a catch-up by copies on saturated disks takes up to 124 s in the simulator, where its story allows 104. Giving such copies at least a third or a half of what clients write, not an eighth,
+gave 122 and 118 s in two seeds: the node then trails in the ranges that it already follows. It seems that only fewer saves would help, and credits already cut those to 70%.
+
+**Tests.** `a_node_whose_disk_has_stalled_catches_up_though_a_fixed_crowd_saturates_the_disks`, and its sibling `…leads_again…`.

@@ -281,7 +281,7 @@ impl<T: Scheduled> Scheduler<T> {
             served.extend(exits.into_iter().map(|(place, exit)| self.remove(at, place, exit, None, now)));
         }
         for (_, (account, slot)) in self.begun.extract_if(|_, (_, slot)| now - slot.since > bounds.counts_for) {
-            self.window.give_up(slot);
+            self.window.end(slot, now);
             self.lines[usize::from(account.is_bulk)].end_begun(&account, now);
         }
         self.window.on_tick(now);

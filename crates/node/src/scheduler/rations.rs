@@ -80,6 +80,7 @@ impl Used {
 struct Hunger {
     ticks: f64,
     is_held_in_tick: bool,
+    is_refused_in_tick: bool,
 }
 
 #[derive(Default)]
@@ -91,6 +92,7 @@ pub struct Rations {
     contended_until: Moment,
     /// As of the last tick.
     hungriest: Option<(Party, u8)>,
+    all_hungry_ticks: f64,
     /// The party with the most in line, likewise.
     largest: Option<Party>,
     is_line_long: bool,
@@ -108,6 +110,11 @@ impl Rations {
             self.own_small_writer = Some((party.tenant, now));
             self.note_small_writer(party.tenant, now);
         }
+    }
+
+    /// The line had no room for its write. If one party's backlog has filled that, others that want it all show only so.
+    pub fn on_refused(&mut self, party: Party) {
+        self.hungry.entry(party).or_default().is_refused_in_tick = true;
     }
 
     fn note_small_writer(&mut self, tenant: NameHash, now: Moment) {
@@ -182,7 +189,9 @@ impl Rations {
             _ if self.habits.is_kept_by(party) => FULL_RATION,
             (_, Some(&Hunger { ticks, .. })) if ticks > GRACE_TICKS || self.is_suspect(party) => {
                 let most_ticks = ticks.max(self.hungriest.map_or(0.0, |(_, ticks)| ticks.into()));
-                FULL_RATION.div_f64(((1.0 + ticks) / (1.0 + most_ticks).sqrt()).max(1.0))
+                // Several imports would otherwise keep the queue at its longest, where it holds nobody back.
+                let sharers = (self.all_hungry_ticks / most_ticks.max(1.0)).max(1.0);
+                FULL_RATION.div_f64(((1.0 + ticks) / (1.0 + most_ticks).sqrt()).max(1.0) * sharers)
             }
             _ => FULL_RATION,
         }
@@ -252,13 +261,14 @@ impl Rations {
         if let Some(party) = self.largest.filter(|party| waiting[party] > all_bytes / 4 * 3) {
             self.hungry.entry(party).or_default().is_held_in_tick = true;
         }
-        self.hungry.retain(|party, Hunger { ticks, is_held_in_tick }| {
-            let wants_more =
-                std::mem::take(is_held_in_tick) && waiting.contains_key(party) && !self.habits.is_kept_by(*party);
+        self.hungry.retain(|party, Hunger { ticks, is_held_in_tick, is_refused_in_tick }| {
+            let is_held = std::mem::take(is_held_in_tick) && waiting.contains_key(party);
+            let wants_more = (std::mem::take(is_refused_in_tick) || is_held) && !self.habits.is_kept_by(*party);
             *ticks = if wants_more { MOST_HUNGRY_TICKS.min(*ticks + 1.0) } else { *ticks * FADE };
             *ticks >= 0.5 && party.kind != PartyKind::Bulk
         });
         let greedy = self.hungry.iter().filter(|&(&party, _)| !self.habits.is_kept_by(party));
+        self.all_hungry_ticks = greedy.clone().map(|(_, hunger)| hunger.ticks).sum();
         self.hungriest = greedy.map(|(&party, hunger)| (party, hunger.ticks as u8)).max_by_key(|it| it.1);
         if !waiting.is_empty() {
             self.contended_until = now + CONTENDED_FOR;

@@ -60,6 +60,8 @@ struct TenantState {
 pub struct Shares {
     flows: FxHashMap<Flow, FlowState>,
     tenants: FxHashMap<Tenant, TenantState>,
+    /// Those that have something open.
+    busy_tenants: u64,
     time: u64,
     last_finish: u64,
 }
@@ -77,6 +79,7 @@ impl Shares {
         (state.finish, state.idle_ticks) = (start + bytes * tenant.flows, 0);
         self.last_finish = self.last_finish.max(state.finish);
         state.open_bytes += bytes;
+        self.busy_tenants += u64::from(tenant.open_bytes == 0);
         tenant.open_bytes += bytes;
         start
     }
@@ -86,6 +89,7 @@ impl Shares {
         let tenant = self.tenants.get_mut(&flow.tenant).expect("a tenant with a flow is remembered");
         state.open_bytes -= bytes;
         tenant.open_bytes -= bytes;
+        self.busy_tenants -= u64::from(tenant.open_bytes == 0);
     }
 
     pub fn on_begun(&mut self, start: u64) {
@@ -105,7 +109,8 @@ impl Shares {
     /// Whether the tenant would stay within its part of `shared_bytes`, or else the flow within its part of `all_bytes`.
     pub fn is_within_share(&self, flow: Flow, bytes: u64, shared_bytes: u64, all_bytes: u64) -> bool {
         let (tenant, state) = (self.tenants.get(&flow.tenant), self.flows.get(&flow));
-        let tenants = self.tenants.len() as u64 + u64::from(tenant.is_none());
+        // If all that write now and then counted, a share would be a write or two.
+        let tenants = self.busy_tenants + u64::from(tenant.is_none_or(|tenant| tenant.open_bytes == 0));
         let flows = tenant.map_or(0, |tenant| tenant.flows) + u64::from(state.is_none());
         tenant.map_or(0, |tenant| tenant.open_bytes) + bytes <= shared_bytes / tenants
             || state.map_or(0, |state| state.open_bytes) + bytes <= all_bytes / tenants / flows

@@ -67,15 +67,16 @@ impl Window {
     }
 
     pub fn on_answer(&mut self, slot: Slot, now: Moment) {
+        (self.answered_bytes, self.answered_at) = (self.answered_bytes + slot.bytes as f64, now);
+        self.end(slot, now);
+    }
+
+    /// Also for a write that is not waited for any longer.
+    pub fn end(&mut self, slot: Slot, now: Moment) {
         let took = now - slot.since;
         if took > SLOW_ANSWER {
             self.slow = Some(((slot.queued_bytes as f64 * SLOW_ANSWER.div_duration_f64(took)) as u64, now));
         }
-        (self.answered_bytes, self.answered_at) = (self.answered_bytes + slot.bytes as f64, now);
-        self.give_up(slot);
-    }
-
-    pub fn give_up(&mut self, slot: Slot) {
         self.open.remove(slot.bytes);
         self.heaviest.iter_mut().filter(|it| it.0 == slot.party).for_each(|it| it.1 -= slot.bytes);
     }
@@ -122,7 +123,7 @@ mod tests {
         assert!(!window.is_full_for(party("a"), least_bytes));
         window.on_tick(now);
         assert!(window.is_full_for(party("a"), least_bytes));
-        window.give_up(second);
+        window.end(second, now);
         assert!(!window.is_full_for(party("a"), least_bytes));
     }
 }

@@ -5,6 +5,7 @@
 use super::Planner;
 use crate::{
     node::{Node, Slot, Sum},
+    pace::is_throttled,
     range::Range,
 };
 use oncekv_service::Order;
@@ -50,13 +51,15 @@ impl Planner<'_> {
             && is_as_reachable
     }
 
-    /// No leader hands over to a node whose disk is behind. And one that keeps stalling would soon hand everything back,
-    /// which only a leader in great need still gains by.
+    /// Only a leader whose own disk is saturated hands over to one that is behind. And one that keeps stalling would
+    /// soon hand everything back, which only a leader in great need still gains by.
     fn has_rested(&self, node: &Node) -> bool {
         let keeps_stalling = node.keeps_stalling && node.was_lately_backlogged(self.now, self.settings);
         let leader = self.node(self.leader);
         let is_in_need = leader.is_swamped() || (leader.strain.is_spared() && node.strain.is_at_ease());
-        !node.metrics.backlogged && (is_in_need || !keeps_stalling)
+        let is_saturated = node.backlog_lasts.has_lasted(self.now, self.settings.load_window / 2);
+        let is_no_worse = is_saturated && node.behind.count == 0 && is_throttled(leader);
+        is_no_worse || (!node.metrics.backlogged && (is_in_need || !keeps_stalling))
     }
 
     fn must_leave(&self) -> bool {

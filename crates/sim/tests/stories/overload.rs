@@ -147,6 +147,27 @@ fn in_a_surge_the_disks_stay_busy_and_the_rest_is_refused_at_once() {
     [2, 5].into_iter().for_each(|times| surge(times, Urgency::default(), 0));
 }
 
+/// Its own disk holds nothing back, and entries keep committing, ever later.
+#[test]
+fn a_leader_whose_followers_are_far_too_slow_refuses_puts_at_once_and_leaves_none_in_doubt() {
+    tell_on_slow_disks(|cluster| {
+        cluster.script.orders = Some(Vec::new());
+        let [leader, one, other] = members(cluster, "k");
+        cluster.machines[leader].cap_disk(None);
+        [one, other].into_iter().for_each(|node| cluster.machines[node].cap_disk(Some(DISK_BYTES_PER_S / 6)));
+        let (crowd, began) = (&mut Crowd { rate: CAPACITY, node: Some(leader), ..Crowd::default() }, cluster.now);
+        run(cluster, secs(30), &mut [crowd]);
+        let failed = Vec::from_iter(crowd.ended.iter().filter(|it| !it.succeeded()));
+        let in_doubt = failed.iter().filter(|it| !matches!(it.answer, Err(Error::Overloaded(_)))).count();
+        assert_eq!(in_doubt, 0, "so many got no refusal");
+        let prompt = failed.iter().filter(|it| it.took < ms(100)).count();
+        assert!(prompt * 10 >= failed.len() * 8, "only {prompt} of {} refusals were prompt", failed.len());
+        let successes = crowd.successes(cluster, began);
+        assert!(successes >= 0.9 * f64::from(CAPACITY) / 6.0, "{successes} puts a second succeeded");
+        cluster.script.orders = None;
+    });
+}
+
 #[test]
 fn a_surge_ends_though_callers_give_up_without_warning_and_try_again() {
     for patience in [secs(2), ms(800)] {
@@ -222,6 +243,7 @@ fn assert_light_tenants_keep_their_speed(imports: Option<usize>, within: Duratio
         let found = cluster.now;
         run(cluster, secs(15), &mut [imports, others]);
         let harmed = others.sent_since(found).filter(|it| !it.succeeded() || it.took >= within).count();
+        println!("{harmed} of the others' puts were harmed");
         assert!(harmed * 100 < others.sent_since(found).count(), "{harmed} of the others' puts failed or were slow");
     });
 }
@@ -231,9 +253,7 @@ fn many_light_tenants_keep_their_speed_beside_an_import() {
     assert_light_tenants_keep_their_speed(None, ms(100));
 }
 
-/// An open bug: see `journal/bugs/crowd-gathers-behind-the-busiest-tenant.md`.
 #[test]
-#[should_panic(expected = "failed or were slow")]
 fn many_light_tenants_keep_their_speed_beside_several_imports() {
     assert_light_tenants_keep_their_speed(Some(5), ms(100));
 }
@@ -311,9 +331,7 @@ fn a_node_whose_disk_has_stalled_catches_up_though_a_fixed_crowd_saturates_the_d
     });
 }
 
-/// An open bug: see `journal/bugs/stalled-node-stays-behind-on-saturated-disks.md`.
 #[test]
-#[should_panic(expected = "it leads only")]
 fn a_node_whose_disk_has_stalled_leads_again_though_a_fixed_crowd_saturates_the_disks() {
     stall_beside_a_fixed_crowd(|cluster, node| {
         let leaders = cluster.metrics(node).leaders;
