@@ -2,7 +2,7 @@
 
 use crate::{Cluster, Machine, ms, secs};
 use oncekv_history::Action;
-use oncekv_service::{CheckProgress, ClusterStatus, Health, Request, Response};
+use oncekv_service::{CheckProgress, ClusterStatus, Health, Reason, Request, Response};
 use oncekv_types::{Descriptor, DiskMetrics, Key, NodeId, PageSize, Scan, ScanEntry, Space, Span, Tally, Unique};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -52,7 +52,9 @@ impl Cluster {
     fn settled_status(&mut self, is_good: fn(&ClusterStatus) -> bool) -> Result<ClusterStatus, String> {
         let node = self.any_node();
         let status = self.status(node).ok_or("placement can't be reached")?;
-        if is_good(&status) && status.ranges_moving == 0 {
+        let reasons = Vec::from_iter(status.reasons());
+        let is_explained = reasons == [Reason::DisputedClocks] && self.has_no_majority_of_clocks();
+        if (is_good(&status) || is_explained) && status.ranges_moving == 0 {
             return Ok(status);
         }
         let nodes = status.nodes.iter().map(|node| {
@@ -70,8 +72,14 @@ impl Cluster {
         let ClusterStatus { health, ranges, ranges_at_risk, ranges_unavailable, ranges_moving, .. } = status;
         let nodes: String = nodes.collect();
         Err(format!(
-            "{health:?}: of {ranges} ranges {ranges_at_risk} at risk, {ranges_unavailable} unavailable, {ranges_moving} moving;{nodes}"
+            "{health:?} {reasons:?}: of {ranges} ranges {ranges_at_risk} at risk, {ranges_unavailable} unavailable, {ranges_moving} moving;{nodes}"
         ))
+    }
+
+    /// A clock that a fault has set stays wrong to the end of the run.
+    fn has_no_majority_of_clocks(&self) -> bool {
+        let skews = Vec::from_iter(self.machines.iter().filter(|it| it.is_up()).map(|it| it.wall_skew_ms));
+        skews.iter().all(|own| 2 * skews.iter().filter(|&other| other == own).count() <= skews.len())
     }
 
     pub fn wait_until_healthy(&mut self) -> ClusterStatus {

@@ -60,7 +60,7 @@ fn short_stalls_move_hardly_any_replica() {
         cluster.stall(NodeId::of(&format!("n{}", second % 12)));
         cluster.run(1);
     }
-    // The noise in the load alone moves one or two.
+    // The noise in the load alone moves as many.
     assert!(cluster.costs.moves <= 4, "{}", cluster.summary());
 }
 
