@@ -5,7 +5,7 @@
 //! all those keys: the ones in the leader's index, and the ones that its log has written since.
 //! The step's receipt says where the next begins, so a repeat takes the same steps however the ranges have changed.
 
-use super::{Leader, preconditions::has_expired};
+use super::{Leader, copies, preconditions::has_expired};
 use crate::{
     cx::Cx,
     env::{Env, Taken},
@@ -104,7 +104,11 @@ async fn take_step(
     if is_short && !cx.env(|env| fits_short_index(env, &plan.deletion)) {
         return Err(Error::Overloaded(Limit::Space).into());
     }
-    if let Some(fate) = cx.with(|replicas, env| plan.propose(replicas, env, &delete.span.start))? {
+    let proposed = cx.with(|replicas, env| plan.propose(replicas, env, &delete.span.start));
+    if let Err(Fail::Refused(Refusal::Failed(error))) = proposed {
+        return Err(copies::refusal(cx, &delete.span.start, error).await);
+    }
+    if let Some(fate) = proposed? {
         match fate.await {
             Ok(Fate::Stepped(step)) => return Ok(step),
             Ok(Fate::Refused(error)) => return Err(error.into()),

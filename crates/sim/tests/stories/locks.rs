@@ -6,7 +6,7 @@ use crate::{
     members, tell, version,
 };
 use oncekv_service::{Request, Response};
-use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_sim::{Cluster, Cut, Shape, secs};
 use oncekv_types::{DeleteSpan, Error, Expire, History, PrefixRules, Rule, Scan, Span, Write, expiry_in};
 
 fn rows(cluster: &mut Cluster) -> usize {
@@ -63,5 +63,26 @@ fn a_copy_expires_and_erases_nothing_under_any_leader_until_it_is_unlocked() {
         cluster.set_rules(&[("front-", rules)]);
         cluster.sleep(secs(60));
         assert_eq!(rows(cluster), 0);
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_calls_no_prefix_a_copy() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "a/1", 100));
+        cluster.lock("a/", PrefixRules::default());
+        let (span, idempotency_key) = (Span::prefix(key("a/")), "step".into());
+        let changes = [
+            Request::Write(cluster.write("a/2", Some(100))),
+            Request::DeleteSpan(DeleteSpan { span, idempotency_key, permit: None, expiry: None }),
+            batch(vec![rename(cluster, "a/1", "a/3")]),
+        ];
+        for change in changes {
+            let old = members(cluster, "a/1")[0];
+            cluster.isolate(old, Cut::Drop);
+            assert_ne!(cluster.call(old, change), Err(Error::IsCopy), "it can't know that the lock still holds");
+            cluster.heal_network();
+            cluster.wait_until_healthy();
+        }
     });
 }

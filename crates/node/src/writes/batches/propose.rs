@@ -5,6 +5,7 @@ use crate::{
     replicas::{Fate, intents},
     scheduler::{Caller, OVERHEAD_BYTES, Tenant, Waiter},
     task::{Fail, Served},
+    writes::copies,
     writes::{Leader, admission::Ready},
 };
 use futures_util::future::join_all;
@@ -72,7 +73,7 @@ impl Leader {
                 Reply::Prepared(outcome, own.map(|own| own.stamps().last))
             })),
             Some(Fate::Conflict) => Ok(Reply::Conflict),
-            Some(Fate::Refused(error)) => Err(error.into()),
+            Some(Fate::Refused(error)) => Err(copies::refusal(&self.cx, &key, error).await),
             Some(_) => Err(self.cx.elsewhere(&key)),
             None => Err(Fail::Lost),
         }
