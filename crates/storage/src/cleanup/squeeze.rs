@@ -62,8 +62,8 @@ struct Wanted {
 pub struct Figures {
     /// What it may still grow by, once the changes in memory and the unapplied entries are in its tables.
     pub room_bytes: i64,
-    /// Those entries are many, and the file system has no room to save them once more.
-    pub lacks_room_for_entries: bool,
+    /// The file system may have no room for a checkpoint of those.
+    pub lacks_room_to_save: bool,
     pub reserve_bytes: i64,
     /// Of files that are being made. The room may count them already, so they only delay claims.
     pub growing_bytes: i64,
@@ -170,7 +170,7 @@ impl Squeeze {
             self.relief.take_if(|relief| relief.awaited_checkpoint.is_some());
             return;
         }
-        let has_no_room = checkpoints.has_failed() || index.lacks_room_for_entries;
+        let has_no_room = checkpoints.has_failed() || index.lacks_room_to_save;
         let is_due = self.is_worth_merging(index) || self.retry_at.is_some_and(|at| at <= now);
         match &mut self.relief {
             None if is_due => {
@@ -211,7 +211,7 @@ impl Squeeze {
 
     /// Whether a merge first has to drop the copies of the entries that earlier checkpoints saved.
     pub fn holds_checkpoint(&self, index: Figures) -> bool {
-        index.lacks_room_for_entries && self.is_merging(index)
+        index.lacks_room_to_save && self.is_merging(index)
     }
 
     pub fn on_merge(&mut self, now: Moment, has_finished: bool) {

@@ -19,8 +19,7 @@ impl Store {
         let unsaved_bytes = self.index.footprint().bytes + entry_bytes;
         Figures {
             room_bytes: self.space.index_room_bytes() - unsaved_bytes as i64,
-            lacks_room_for_entries: entry_bytes as i64 > reserve_bytes / 16
-                && unsaved_bytes > self.space.usage().free_bytes,
+            lacks_room_to_save: unsaved_bytes > self.space.usage().free_bytes,
             reserve_bytes,
             growing_bytes: self.space.growing_bytes(),
             promised_bytes: self.ledger.total().row_bytes as i64,

@@ -46,10 +46,10 @@ fn every_row_can_be_written_again_and_again_within_the_capacity() {
     }
 }
 
-/// Each checkpoint saves them all again. Seed 830740 came to this, with batches of long keys.
-#[test]
-fn entries_that_wait_to_be_applied_leave_room_for_checkpoints() {
-    const ROOM_BYTES: u64 = 8 * MIB;
+const ROOM_BYTES: u64 = 8 * MIB;
+
+/// With as many as the index takes. Also returns the last.
+fn full_of_entries() -> (Rig, LogIndex) {
     let mut rig = Rig::new(Settings::new(CAPACITY_BYTES));
     rig.disk.image().index_bytes = Some(0);
     rig.disk.image().room_bytes = Some(ROOM_BYTES);
@@ -63,6 +63,31 @@ fn entries_that_wait_to_be_applied_leave_room_for_checkpoints() {
         rig.settle();
     }
     assert!(position.index > LogIndex(20));
+    (rig, position.index)
+}
+
+/// Seed 9738756: two checkpoints had saved the entries, and the next had their rows.
+#[test]
+fn a_checkpoint_that_does_not_fit_waits_for_a_merge_though_no_entry_is_left() {
+    let (mut rig, last) = full_of_entries();
+    for ballot in 0..2 {
+        rig.store.append_ballot(RANGE, vec![ballot].into());
+        rig.settle();
+        rig.checkpoint();
+    }
+    rig.store.drop_group(RANGE);
+    (0..last.0).for_each(|row| rig.store.put_row(NodeTable::Receipts, &row.to_be_bytes(), &"n".repeat(45_000)));
+    let number = rig.store.request_checkpoint();
+    rig.settle();
+    (0..3).for_each(|_| rig.tick());
+    let most_bytes = rig.disk.image().most_index_bytes;
+    assert!(rig.store.checkpointed() >= number && most_bytes <= ROOM_BYTES, "it took {most_bytes} bytes");
+}
+
+/// Each checkpoint saves them all again. Seed 830740 came to this, with batches of long keys.
+#[test]
+fn entries_that_wait_to_be_applied_leave_room_for_checkpoints() {
+    let (mut rig, _) = full_of_entries();
     for ballot in 0..5 {
         rig.store.append_ballot(RANGE, vec![ballot].into());
         rig.settle();
