@@ -20,8 +20,9 @@
 //! another cluster answers counts as unreachable.
 //!
 //! While a node answers writes a quarter of a second later than it can, the client sends it fewer at a time. The rest
-//! wait in the client, and go elsewhere if their range does. Under a lasting overload the newest go first. Dropping a
-//! request's future withdraws it if the node has not begun it; [`Builder::deadline`] and [`Builder::bulk`] help further.
+//! wait in the client, and go elsewhere if their range does. The oldest go first, or the newest while callers give up.
+//! Dropping a request's future withdraws it if the node has not begun it; [`Builder::deadline`] and [`Builder::bulk`]
+//! help further.
 //!
 //! # What a put sends
 //!
@@ -162,6 +163,24 @@ impl Client {
         body: Option<&impl Serialize>,
     ) -> Result<T, Error> {
         self.send_json(Call { repeatable: true, ..Call::new(method, path.into()) }, body).await
+    }
+
+    /// The same, for an answer that is not JSON, and may be too large to hold in memory. It goes to `sink` as it arrives.
+    #[doc(hidden)]
+    pub async fn call_for_bytes(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        mut sink: impl FnMut(&[u8]) -> std::io::Result<()>,
+    ) -> Result<std::io::Result<()>, Error> {
+        let body = Payload::Whole(serde_json::to_vec(body).map_err(Error::invalid)?.into());
+        let mut answer = self.0.open(&Call { body, ..Call::new(Method::POST, path.into()) }).await?.into_body();
+        while let Some(chunk) = answer.next_chunk().await.map_err(Error::Unavailable)? {
+            if let Err(error) = sink(&chunk) {
+                return Ok(Err(error));
+            }
+        }
+        Ok(Ok(()))
     }
 
     async fn send_json<T: DeserializeOwned>(&self, call: Call, body: Option<&impl Serialize>) -> Result<T, Error> {

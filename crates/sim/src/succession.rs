@@ -5,7 +5,6 @@
 //! Where several nodes were replaced in turn, all their predecessors come back together.
 
 use crate::{Cluster, Cut, Media, ms, secs};
-use oncekv_service::Health;
 
 #[derive(Clone, Copy)]
 enum Way {
@@ -112,7 +111,7 @@ impl Cluster {
             self.meddling_until = self.now;
             self.eventually("not healthy", |cluster| {
                 let status = cluster.status(successor).ok_or("placement can't be reached")?;
-                (status.health == Health::Healthy).then_some(()).ok_or(format!("it is {:?}", status.health))
+                cluster.is_healthy(&status).then_some(()).ok_or(format!("it is {:?}", status.health))
             });
             replaced.push((successor, predecessor));
         }

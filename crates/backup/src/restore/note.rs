@@ -5,7 +5,7 @@
 use super::names::Prefixes;
 use crate::{archive::Header, chain::Chain, threads::wait};
 use anyhow::Result;
-use oncekv_api::{LastRestore, encode};
+use oncekv_api::{LastRestore, Registries, encode};
 use oncekv_client::{Client, Error, Method};
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +60,7 @@ impl<'a> Note<'a> {
     pub fn read(client: &'a Client, prefixes: Prefixes<'a>) -> Result<Self> {
         let noted = unless_absent(wait(client.call_json(Method::GET, &path(prefixes), None::<&()>)))?;
         let next = noted.unwrap_or(LastRestore { access_keys: Some([].into()), ..LastRestore::default() });
-        Ok(Self { client, prefixes, next: LastRestore { prefix_lengths: Vec::new(), ..next } })
+        Ok(Self { client, prefixes, next })
     }
 
     pub fn is_continued_by(&self, chain: &Chain) -> bool {
@@ -80,11 +80,12 @@ impl<'a> Note<'a> {
         self.save()
     }
 
-    /// Once all of the chain is restored.
-    pub fn finish(&mut self, chain: &Chain) -> Result<()> {
+    /// Once all of the chain is restored, perhaps with these registries.
+    pub fn finish(&mut self, chain: &Chain, saved: Option<&Registries>) -> Result<()> {
         Restored { backup: self.next.backup, checksum: self.next.checksum, from: self.next.from } =
             Restored::of(chain, self.prefixes);
         self.next.begun.clear();
+        self.next.buckets = saved.map(|saved| saved.buckets.iter().map(super::buckets::digest).collect());
         self.save()
     }
 

@@ -1,8 +1,8 @@
 //! Releases each [retained] value once this node has no need of it.
 
 use super::{
-    ended_batches,
-    moves::{ASKED_AT_ONCE, LOOK_EVERY, REST_FACTOR, ask},
+    leftovers,
+    moves::{ASKED_AT_ONCE, ask},
 };
 use crate::{
     cx::Cx,
@@ -12,56 +12,32 @@ use crate::{
     task::{FIND_WITHIN, Fail, Served, survive},
 };
 use futures_util::{StreamExt, stream};
-use oncekv_service::{Request, Response, Stray};
+use oncekv_service::{Request, Response};
 use oncekv_storage::{Result, View};
-use oncekv_types::{Destination, Item, Key, Move, Span};
+use oncekv_types::{Destination, Format, Item, Key, Move, Span};
 use oncekv_wire::Op;
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 pub enum Verdict {
     /// This node lacks a key that may have the value now.
     Needed,
     Needless,
-    Stray(Stray),
+    /// With the move that has been lost, and whether that is known to be of this very value.
+    Stray(Move, bool),
 }
 
 pub async fn release_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
     let has_any = cx.env(|env| env.store.view().keys(&Span::retained()).next().transpose())?.is_some();
-    cx.with(|replicas, _| replicas.may_retain |= has_any);
-    let mut rest = LOOK_EVERY;
-    loop {
-        cx.sleep(rest).await;
-        let began = cx.now();
-        if cx.with(|replicas, _| std::mem::take(&mut replicas.may_retain)) {
-            let has_released = AtomicBool::new(false);
-            let is_needless = async |(item, moved)| {
-                let is_needless = matches!(judge(&cx, &router, item, moved).await?, Verdict::Needless);
-                has_released.fetch_or(is_needless, Relaxed);
-                Ok(is_needless)
-            };
-            if survive(release(&cx, is_needless).await)? != Some(true) {
-                cx.with(|replicas, _| replicas.may_retain = true);
-            }
-            if has_released.load(Relaxed) {
-                // A restart would bring them back, and with the other replicas lost nothing could tell them from strays.
-                cx.env(|env| env.store.request_checkpoint());
-                // The notes of those moves would call them torn. This may have to wait for a range, and so comes second.
-                survive(ended_batches::sweep(&cx, &router, |_| true).await)?;
-                cx.env(|env| env.store.request_checkpoint());
-            }
-        }
-        rest = LOOK_EVERY.max((cx.now() - began) * REST_FACTOR);
-    }
+    let is_needless =
+        async |(item, moved): (Item, Move)| Ok(matches!(judge(&cx, &router, item, moved).await?, Verdict::Needless));
+    leftovers::clear_forever(&cx, has_any, |replicas| &mut replicas.may_retain, || release(&cx, &is_needless)).await
 }
 
 /// For a node whose replicas have all caught up, so that only strays are needed. Returns whether there are none.
 pub async fn release_all_but_strays(cx: &Cx, router: &Router) -> Served<bool> {
     let is_needless = async |(item, moved): (Item, Move)| {
         Ok(!cx.env(|env| retained::is_recovered_since(env, &Span::all(), moved.to.began))
-            || !matches!(judge(cx, router, item, moved).await?, Verdict::Stray(_)))
+            || !matches!(judge(cx, router, item, moved).await?, Verdict::Stray(..)))
     };
     release(cx, is_needless).await
 }
@@ -83,13 +59,9 @@ pub async fn judge(cx: &Cx, router: &Router, item: Item, first: Move) -> Served<
     }
     records.push(first.clone());
     let (mut trail, mut verdict) = (Trail::from_item(&item, records), Verdict::Needless);
-    let stray = |Move { to, stamp, .. }: Move, is_certain| {
-        let (id, old_name) = (Key::retained(first.to.version), first.from.clone());
-        Ok(Verdict::Stray(Stray { id, old_name, new_name: to.key, is_certain, stamp }))
-    };
     // The record of its own move may be lost.
     if !trail.is_certain() && is_recovered(&first.from) {
-        return stray(first.clone(), false);
+        return Ok(Verdict::Stray(first, false));
     }
     while let Some(moved) = trail.pop() {
         let (Destination { key, version, .. }, is_certain) = (&moved.to, trail.is_certain());
@@ -98,7 +70,7 @@ pub async fn judge(cx: &Cx, router: &Router, item: Item, first: Move) -> Served<
             && records.iter().all(|next| next.version != *version)
             && head(cx, router, key).await?.is_none_or(|there| there.version != *version)
         {
-            return stray(moved, is_certain);
+            return Ok(Verdict::Stray(moved, is_certain));
         }
         trail.go_on(&moved, records);
         let held = cx.env(|env| retained::held_item(env, key))?.map(|own| own.stamp());
@@ -146,7 +118,13 @@ where
         while !keys.is_empty() && !cx.env(|env| env.store.allows_step(keys.len())) {
             cx.tick().await;
         }
-        cx.with(|replicas, env| keys.iter().try_for_each(|key| retained::release(replicas, env, key)))?;
+        cx.with(|replicas, env| {
+            // A restart would bring them back, and the records of format 7 don't tell them from strays.
+            if !keys.is_empty() && env.formats.active() < Format::EIGHTH {
+                env.store.request_checkpoint();
+            }
+            keys.iter().try_for_each(|key| retained::release(replicas, env, key))
+        })?;
     }
     Ok(are_all_gone)
 }

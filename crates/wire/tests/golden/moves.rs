@@ -5,7 +5,7 @@ use oncekv_types::{Destination, Key, Move, MoveName, RowHorizons, Stamp};
 use oncekv_wire::{Clause, Deed};
 
 pub fn destination() -> Destination {
-    Destination { key: key(), version: UNIQUE, began: Stamp(1) }
+    Destination { key: key(), version: UNIQUE, began: Stamp(1), had_by: None }
 }
 
 pub fn moved() -> Move {
@@ -25,6 +25,9 @@ fn the_record_of_a_move() {
     golden.record(oncekv_wire::Entry { term, command: "c".into(), value: None, kept: false, moved });
     golden.record(RowHorizons { has_moves: true, ..RowHorizons::default() });
     golden.record(RowHorizons { last_unrecorded_move: Stamp(5), ..RowHorizons::default() });
+    golden.record(Destination { had_by: Some(Stamp(3)), ..destination() });
+    let kept_moves = Some(oncekv_types::KeptMoves { began_after: Stamp(1), had_by: Stamp(3) });
+    golden.record(RowHorizons { kept_moves, ..RowHorizons::default() });
     insta::assert_snapshot!(golden);
 }
 
@@ -41,16 +44,8 @@ fn the_steps_for_strays_keep_their_bytes() {
     golden.variants([
         StrayStep::List { from: key(), only_large: true },
         StrayStep::Give { id: Key::END, name: key() },
-        StrayStep::Read(key(), 1),
+        StrayStep::Read(key()),
         StrayStep::Drop(key()),
     ]);
     insta::assert_snapshot!(golden);
-}
-
-/// `recover` gets its answers as JSON.
-#[test]
-fn the_bytes_of_a_nameless_value_reach_the_command() {
-    let answer = oncekv_service::Response::StrayBytes(crate::requests::item().into(), vec![0, 255]);
-    let received = serde_json::from_str(&serde_json::to_string(&answer).unwrap()).unwrap();
-    assert!(matches!(received, oncekv_service::Response::StrayBytes(_, bytes) if bytes == [0, 255]));
 }
