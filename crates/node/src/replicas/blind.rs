@@ -35,12 +35,16 @@ impl Replica {
     }
 }
 
-/// Call each second, for a range that is led here. An empty entry shows that its last write was followed by none.
-pub(super) fn end_last_write(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
+/// Call each tick, for a range that is led here. An empty entry shows that its last write was followed by none.
+///
+/// One also stores the span of a stop. That must end by most clocks at the start, which may be fast, and be set back later.
+pub(super) fn end_last_write(replicas: &mut Replicas, env: &mut Env, range: RangeId, each_second: bool) {
     let Some(Replica { group, stamps, .. }) = replicas.get(range).filter(|own| own.standing().serves()) else { return };
+    let knows_time = || env.clocks([group.range()].into_iter()).agreed_unix_ms().is_ok();
     let is_wanted = match &stamps.blind {
-        Some(blind) => blind.wants_entry_at(env.today_unix_ms()),
-        None => stamps.have_begun(),
+        Some(_) if env.resumed_after(stamps.last).is_some() && knows_time() => true,
+        Some(blind) => each_second && blind.wants_entry_at(env.today_unix_ms()),
+        None => each_second && stamps.have_begun(),
     };
     if is_wanted && range != RangeId::SYSTEM && group.applied() == group.last() && group.has_working_quorum(&env.peers)
     {

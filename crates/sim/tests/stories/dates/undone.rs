@@ -185,11 +185,38 @@ fn a_recovery_with_a_short_index_doubts_the_dates_of_all_its_last_writes() {
 /// A limit: see "Fast clocks that are set back beside a rollback" in `journal/limits.md`.
 #[test]
 #[should_panic(expected = "a read passes")]
+fn an_undone_date_from_a_leap_that_no_disk_knows_of_does_not_hold_for_the_value_before() {
+    let cluster = &mut put_long_ago();
+    let images = Vec::from_iter(cluster.nodes().map(|node| cluster.image(node)));
+    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 60_000);
+    cluster.sleep(secs(2));
+    version(cluster.put(0, "k", 100));
+    let lost = second(&read(cluster, 0));
+    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+    go_back_to(cluster, images);
+    cluster.sleep(secs(2));
+    assert_fails(cluster, lost);
+}
+
+/// The range has no write between the start and the correction of the clocks.
+#[test]
 fn an_undone_date_that_is_ahead_of_the_clocks_does_not_hold_for_the_value_before() {
     let cluster = &mut put_long_ago();
     cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 60_000);
     cluster.sleep(secs(2));
     let lost = put_all_disks_back(cluster);
+    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+    cluster.sleep(secs(2));
+    assert_fails(cluster, lost);
+}
+
+#[test]
+fn tmp_an_undone_date_that_is_ahead_of_the_clocks_does_not_hold_for_the_value_before() {
+    let cluster = &mut put_long_ago();
+    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 60_000);
+    cluster.sleep(secs(2));
+    let lost = put_all_disks_back(cluster);
+    cluster.sleep(secs(2));
     cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
     cluster.sleep(secs(2));
     assert_fails(cluster, lost);
