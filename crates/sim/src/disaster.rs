@@ -7,11 +7,8 @@
 
 use crate::{Cluster, Cut, Load, Media, Trouble, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
-use oncekv_placement::{
-    rescue::{self, LEAP, Plan, Rescue, era},
-    strays::{self, Fate},
-};
-use oncekv_service::{Answer, Request, Stray};
+use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
+use oncekv_service::{Answer, Request};
 use oncekv_types::{
     Change, Descriptor, Error, Key, NodeId, Space, Span, Write, recovered_rules_key, unconfirmed_access_key,
     unconfirmed_rules_key,
@@ -266,6 +263,7 @@ impl Cluster {
             self.swap_disk(node, Some(image));
         }
         self.record.sightings.note_rollback();
+        self.point_risks.begin_recovery();
         self.sleep(secs(1));
         self.nodes().for_each(|node| self.start(node));
         self.accept(&[Loss { span: Span::all(), back_to: Some(Duration::ZERO) }], &[]);
@@ -361,25 +359,14 @@ impl Cluster {
         }
         // A range whose rules were undone takes no put.
         let settled = self.settle_strays(via, &with_strays).inspect_err(|_| self.confirm_lasting_rules());
-        for (stray, _) in settled? {
-            let loss = |name| Loss { span: Span::only(name), back_to: None };
-            recovery.losses.extend([&stray.old_name, &stray.new_name].map(loss));
+        for (stray, fate) in settled? {
+            let crate::strays::Fate::Named(name) = fate else { continue };
+            let is_free = recovery.losses.iter().any(|loss| loss.span.contains(&name))
+                || self.record.may_be_absent(&name, self.now);
+            assert!(is_free, "unannounced loss: {stray:?} was put over the value of {name:?}");
+            recovery.losses.push(Loss { span: Span::only(&name), back_to: None });
         }
         Ok(())
-    }
-
-    /// What `oncekv recover` does last.
-    pub fn settle_strays(&mut self, via: usize, nodes: &[NodeId]) -> Result<Vec<(Stray, Fate)>, String> {
-        let mut settled = Vec::new();
-        let take = |stray: &Stray, fate| {
-            settled.push((stray.clone(), fate));
-            Ok(())
-        };
-        let left = strays::settle_all(self.asker(via), nodes, take).now_or_never();
-        match left.expect("the cluster runs while it is asked")? {
-            0 => Ok(settled),
-            left => Err(format!("{left} moved values may have no name")),
-        }
     }
 
     /// What `oncekv recover` would show, asked at any node.
@@ -404,7 +391,7 @@ impl Cluster {
         Ok(left)
     }
 
-    fn asker(&mut self, via: usize) -> impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, String> {
+    pub(crate) fn asker(&mut self, via: usize) -> impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, String> {
         async move |requests: Vec<Request>| {
             let calls: Vec<_> = requests.into_iter().map(|request| self.submit(via, request)).collect();
             Ok(calls.into_iter().map(|call| self.wait(call)).collect())
@@ -422,6 +409,7 @@ impl Cluster {
             });
         }
         self.versions.on_recovered(self.now);
+        self.point_risks.end_recovery(self.now);
         let changed = self.record.accept(before, losses, named);
         self.coverage.add("operator: a key lost its last write", changed);
     }
