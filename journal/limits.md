@@ -126,7 +126,7 @@ gave before format 7, stays with its value, also in a mirror or an exact restore
 
 **Checked again by someone else: narrowed.** The table holds, but the expected failure told another history. Its nodes *started* with the fast clocks, which were set back only later, and so they had seen the undone date pass.
 A range that had no write in between then worked out the end of its blind span by the corrected clocks. [That is fixed](bugs/idle-range-forgets-a-fast-start.md), and the table's history has a story of its own. The limit now needs the clocks
-to be set back before the ranges have served for a second or two. A disk that has an entry from the leap shows that there was one, but not how long it lasted, so any span that it gave would be a guess.
+to be set back before the ranges serve again, or in their first tick. A disk that has an entry from the leap shows that there was one, but not how long it lasted, so any span that it gave would be a guess.
 
 ## A rule that a leap has dated, where only dates are known
 

@@ -211,18 +211,6 @@ fn an_undone_date_that_is_ahead_of_the_clocks_does_not_hold_for_the_value_before
 }
 
 #[test]
-fn tmp_an_undone_date_that_is_ahead_of_the_clocks_does_not_hold_for_the_value_before() {
-    let cluster = &mut put_long_ago();
-    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 60_000);
-    cluster.sleep(secs(2));
-    let lost = put_all_disks_back(cluster);
-    cluster.sleep(secs(2));
-    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
-    cluster.sleep(secs(2));
-    assert_fails(cluster, lost);
-}
-
-#[test]
 fn an_undone_date_that_a_client_gave_ahead_does_not_hold_for_the_value_before() {
     for (ahead_s, is_recovered) in [60, 86_400].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let cluster = &mut put_long_ago();
