@@ -142,10 +142,8 @@ which may not be on record by then, and exits as the manual says. That happened 
 ## Leads that nobody has traced
 
 - Of 0.7.0: seed 9006051, [above](#the-last-checks-of-070).
-- A run of recoveries failed with "unannounced loss" (seed 1270, before later changes moved the seeds). Erased versions seemed to bring back an old value, which the check doesn't model.
 - Once `recover` refused the code of its own preview, 5 s after a node's start.
 - By reading: a point that is cut short also weakens a mirror's check for a rollback of some of its source's ranges. And `recover` of only the source's system range lets a mirror replace the target's last good rules and policies.
-- The simulator excuses both names of any moved value that `recover` names or saves, even in ranges that lost nothing. And any node that refuses puts excuses a cluster that stays degraded.
 - With a full target and 100 KB of changed settings, the removals of moved names were not staged within 6 s, in two runs of three.
 - No test converts a mirror or a standby of 0.6.0 that has data of its own.
 - `rclone serve s3` can't be imported. It seems to answer a request for tags with the object.

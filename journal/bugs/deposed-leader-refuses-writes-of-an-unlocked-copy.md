@@ -1,0 +1,16 @@
+# A leader that was cut off refuses a write as a copy's, after the copy has been unlocked
+
+**Open.** Found by seed 49 of a build of 0.8.0, as "an unlocked prefix refuses a write". It was not tried on the real programs. Nothing is lost, and the write succeeds if it is sent again, but a client takes 409 for final.
+
+| Time | Event |
+|---|---|
+| 20.8 s | n1 is cut off |
+| 22.4 s | The prefix is unlocked. The answer is 204, and names n1 as missing |
+| 23.1 s | n1 gets a put, and holds it |
+| 25.5 s | The links return. In the turn in which n1 hears from its peers, it refuses the put with 409 `is_copy` |
+
+**Cause.** By reading: `propose_writes` judges by the node's own rules, and a refusal needs no entry. So no majority confirms that the node still leads, or that its rules are current. Batches and prefix deletes are refused in the same way.
+
+**A rule, not tried.** On `IsCopy`, the client's node reads the rules, and answers 503 unless a copy still covers one of the keys.
+
+**Test.** None but the simulator's front ends, which meet it rarely.
