@@ -56,9 +56,8 @@ impl RangeStamps {
     }
 
     /// Whether a skip in its past may have ended there. Of the ends that merges have dropped, it knows only the last.
-    /// That stands for all earlier ones of a forced recovery, which gives each range an end of its own.
     fn may_have_had(&self, end: Stamp) -> bool {
-        ((self.is_unsettled() || !end.ends_a_stop()) && end <= self.hidden_skip_end)
+        (self.is_unsettled() && end <= self.hidden_skip_end)
             || self.skip_ends().chain([self.hidden_skip_end]).any(|own| own.ends_same_stop_as(end))
     }
 
@@ -373,32 +372,17 @@ mod tests {
     #[test]
     fn a_skip_that_a_merge_has_dropped_stands_for_no_earlier_one_of_an_undone_run() {
         let at = |seconds: u64| Stamp::at(crate::ClusterTime(1000 * seconds));
-        let end = |seconds: u64| Stamp(at(seconds).0 | (0x8000 + seconds));
         let stamps = |last, skips| crate::Stamps { last: at(last), skips, ..Default::default() };
         let of = |stamps: crate::Stamps| RangeStamps {
             skips: stamps.skips,
             hidden_skip_end: stamps.dropped_skip_end,
             ..range(span(0, 2), stamps.last.0, 0)
         };
-        let undone = Point::exact(&[of(stamps(101, Skips::between(at(1), end(100))))]);
-        let rollback = Skips::between(at(1), end(20));
-        let lower = stamps(300, rollback.and(Skips::between(at(150), end(200))));
+        let undone = Point::exact(&[of(stamps(101, Skips::between(at(1), at(100))))]);
+        let rollback = Skips::between(at(1), at(20));
+        let lower = stamps(300, rollback.and(Skips::between(at(150), at(200))));
         let (later, merged) = (Point::exact(&[of(lower.clone())]), [of(lower.and(stamps(300, rollback)))]);
         assert_eq!([undone, later].map(|point| point.is_kept_by(&merged)), [false, true]);
-    }
-
-    #[test]
-    fn a_point_of_recovered_ranges_outlasts_their_merges() {
-        let at = |seconds: u64| Stamp::at(crate::ClusterTime(1000 * seconds));
-        let recovered =
-            |seconds| crate::Stamps { last: at(300), skips: Skips::between(at(1), at(seconds)), ..Default::default() };
-        let of = |stamps: crate::Stamps| RangeStamps {
-            skips: stamps.skips,
-            hidden_skip_end: stamps.dropped_skip_end,
-            ..range(span(0, 2), stamps.last.0, 0)
-        };
-        let merged = recovered(100).and(recovered(101)).and(recovered(102));
-        assert!(Point::exact(&[of(recovered(101))]).is_kept_by(&[of(merged)]));
     }
 
     #[test]

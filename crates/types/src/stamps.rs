@@ -24,15 +24,10 @@ const IS_OF_RUN: u16 = 1 << 15;
 const FORMAT_SPREADS_WITHIN_MS: u64 = 60_000;
 
 impl Stamp {
-    /// Whether this end of a skip is a stop's, and not a forced recovery's.
-    pub(crate) fn ends_a_stop(self) -> bool {
-        self.0 as u16 >= IS_OF_RUN
-    }
-
     /// Whether two ranges have ended their skips of the same stop with these.
     pub(crate) fn ends_same_stop_as(self, other: Self) -> bool {
         let is_near = self.reached_at().0.abs_diff(other.reached_at().0) <= LONGEST_PAUSE.as_millis() as u64;
-        self == other || (is_near && self.0 as u16 == other.0 as u16 && self.ends_a_stop())
+        self == other || (is_near && self.0 as u16 == other.0 as u16 && self.0 as u16 >= IS_OF_RUN)
     }
 
     /// No entry that is proposed from then on gets a lesser one.
