@@ -113,6 +113,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     let sources = Vec::from_iter(others.iter().copied().filter(|&node| !has_log || lost.member(node).is_some()));
     let mut remains = cx.env(|env| Remains::new(env));
     survive(super::traces::gather(cx, repair, &lost.span, &others, &mut remains).await)?.ok_or(Error::Unavailable)?;
+    super::moved_away::retain_missed(cx, &remains.moves).await?;
     while !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
         // Until then it is not known which of the blobs here are missing.
         while cx.env(|env| env.store.is_mending()) {

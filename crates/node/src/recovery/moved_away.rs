@@ -47,17 +47,21 @@ impl Departures {
         while let Some(start) = from {
             let Reply::Rows { rows, next } = repair.ask(leader, page(start), 0).await? else { return Err(Fail::Lost) };
             let listed = rows.iter().map(|(_, row)| row.read().map_err(|_| Fail::Lost));
-            let listed = listed.collect::<Served<Vec<Move>>>()?;
-            cx.warm(Vec::from_iter(listed.iter().map(|moved| &moved.from))).await?;
-            for moved in listed {
-                let own = cx.env(|env| env.store.view().item(&moved.from))?;
-                if own.is_some_and(|own| own.item.stamp() < moved.stamp)
-                    && self.0.get(&moved.from).is_none_or(|other| moved.stamp < other.stamp)
-                {
-                    self.0.insert(moved.from.clone(), moved);
-                }
-            }
+            self.note(cx, &listed.collect::<Served<Vec<Move>>>()?).await?;
             from = next;
+        }
+        Ok(())
+    }
+
+    async fn note(&mut self, cx: &Cx, listed: &[Move]) -> Served<()> {
+        cx.warm(Vec::from_iter(listed.iter().map(|moved| &moved.from))).await?;
+        for moved in listed {
+            let own = cx.env(|env| env.store.view().item(&moved.from))?;
+            if own.is_some_and(|own| own.item.stamp() < moved.stamp)
+                && self.0.get(&moved.from).is_none_or(|other| moved.stamp < other.stamp)
+            {
+                self.0.insert(moved.from.clone(), moved.clone());
+            }
         }
         Ok(())
     }
@@ -110,6 +114,15 @@ pub(super) async fn gather(repair: &ValueRepair, lost: &Span, nodes: Vec<NodeId>
         }
     }
     Ok(found.into_values().collect())
+}
+
+/// For the node that forces the moves' new range. It may catch up on an old name's only after `recover` has asked for its strays.
+pub(super) async fn retain_missed(cx: &Cx, moves: &[Move]) -> Served<()> {
+    let mut missed = Departures::default();
+    for page in moves.chunks(cx.env(|env| env.settings.step_keys)) {
+        missed.note(cx, page).await?;
+    }
+    missed.retain_all(cx, &mut BTreeSet::new()).await
 }
 
 /// Serves [`Op::MovesInto`].

@@ -402,7 +402,12 @@ impl Remains {
         for note in std::mem::take(&mut self.ended) {
             let last = replicas.owner(&note.other).map(|own| own.stamps.last);
             if open.contains(&note.batch) || note.had_by.is_none() || note.had_by > last {
-                [note.own, note.other].into_iter().for_each(|key| self.note(key, Setback::Torn));
+                // Any other setback says more.
+                for key in [note.own, note.other] {
+                    if !self.setbacks.contains_key(&key) {
+                        self.note(key, Setback::Torn);
+                    }
+                }
             }
         }
         Ok(())

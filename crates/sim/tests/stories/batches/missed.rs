@@ -727,3 +727,32 @@ fn a_value_keeps_a_name_though_an_earlier_one_of_its_old_name_is_retained_for_th
         assert_eq!([between, "front-z"].map(|name| value_of(cluster, name)), values);
     });
 }
+
+/// The old name's range needs no recovery.
+#[test]
+fn a_moved_value_gets_its_new_name_though_the_survivor_has_yet_to_catch_up_on_its_old_one() {
+    tell_with(
+        6,
+        false,
+        |_| {},
+        |cluster| {
+            let (from, doomed, [survivor, lost @ ..]) =
+                in_two_ranges(cluster, true, false).expect("some ranges lie so");
+            let (to, value) = (format!("{doomed}-new"), value_of(cluster, &from));
+            cluster.kill(survivor);
+            cluster.sleep(secs(3));
+            rename(cluster, &from, &to);
+            cluster.hold_back(survivor, &[key(&from)]);
+            lost.into_iter().for_each(|node| cluster.destroy(node));
+            cluster.start(survivor);
+            cluster.sleep(secs(1));
+            cluster.vouch(&lost);
+            cluster.sleep(secs(10));
+            assert_eq!(cluster.retained(survivor), 0);
+            cluster.recover_and_list();
+            cluster.script = Default::default();
+            lost.into_iter().for_each(|node| cluster.take_over(node));
+            assert_eq!([&from, &to].map(|name| value_of(cluster, name)), [None, value]);
+        },
+    );
+}
