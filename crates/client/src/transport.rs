@@ -376,7 +376,7 @@ impl Transport {
             loop {
                 // Thousands may wait then, and looking would take all of the client's time.
                 let is_overloaded = window.is_overloaded();
-                let caller = scopeguard::guard((), |()| window.note_departure());
+                let caller = scopeguard::guard((), |()| window.note_departure(began));
                 let entered = timeout(if is_overloaded { CROWD_LOOKS_EVERY } else { LOOK_EVERY }, &mut entering).await;
                 scopeguard::ScopeGuard::into_inner(caller);
                 match entered {
@@ -492,6 +492,7 @@ impl Transport {
         self.sent_bytes.fetch_add(progress.bytes(), Relaxed);
         if stage == Stage::Finished && is_for_one_copy.load(Relaxed) {
             may_have_twin.store(true, Relaxed);
+            Box::pin(self.pool.try_sharing(url)).await;
         }
         match (answer, stage) {
             (Err(_), Stage::SourceFailed(why)) => {
