@@ -17,5 +17,6 @@
 
 A merge still hid all earlier ends if two leaders had logged their skips before their nodes agreed on the number, or if only one of the ranges had the skip. A dropped end now stands only for its own stop: `a_skip_that_a_merge_has_dropped_stands_for_no_earlier_one_of_an_undone_run`.
 A range remembers only the last that it has dropped, so two such merges can end a good point. To keep them all would change what a merge applies.
+At first that held for the skips of a forced recovery too, which differ from range to range, and ended new points (seeds 2686 and 2719). Those still pass up to the last dropped end.
 
 **Not covered.** A range whose disks all go back with no proof and no vouch, beside a node that runs on, [can't tell that from reboots](../limits.md).

@@ -150,6 +150,22 @@ pub(super) async fn gather(repair: &ValueRepair, lost: &Span, nodes: Vec<NodeId>
     Ok(found.into_values().collect())
 }
 
+/// For the node that forces the moves' new range. It may catch up on an old name's only after `recover` has asked for its strays.
+pub(super) async fn retain_missed(cx: &Cx, moves: &[Move]) -> Served<()> {
+    for page in moves.chunks(cx.env(|env| env.settings.step_keys)) {
+        cx.warm(Vec::from_iter(page.iter().flat_map(|moved| [&moved.from, &moved.to.key]))).await?;
+        for moved in page {
+            let own = cx.env(|env| env.store.view().item(&moved.from))?;
+            if let Some(own) = own.filter(|own| own.item.stamp() < moved.stamp)
+                && await_room(cx, 4, minicbor::len((&own.item, moved, moved))).await
+            {
+                cx.with(|replicas, env| retained::add(replicas, env, moved))?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Serves [`Op::MovesInto`].
 pub async fn list_moves_into(cx: &Cx, span: Span, first: MoveName) -> Served<Reply> {
     let is_wanted = move |moved: &Move| span.contains(&moved.to.key);
