@@ -1,6 +1,6 @@
 # A leader that was cut off refuses a write as a copy's, after the copy has been unlocked
 
-**Open.** Found by seed 49 of a build of 0.8.0, as "an unlocked prefix refuses a write". It was not tried on the real programs. Nothing is lost, and the write succeeds if it is sent again, but a client takes 409 for final.
+**Partly fixed.** Found by seed 49 of a build of 0.8.0, as "an unlocked prefix refuses a write". It was not tried on the real programs. Nothing is lost, and the write succeeds if it is sent again, but a client takes 409 for final.
 
 | Time | Event |
 |---|---|
@@ -11,6 +11,7 @@
 
 **Cause.** By reading: `propose_writes` judges by the node's own rules, and a refusal needs no entry. So no majority confirms that the node still leads, or that its rules are current. Batches and prefix deletes are refused in the same way.
 
-**A rule, not tried.** On `IsCopy`, the client's node reads the rules, and answers 503 unless a copy still covers one of the keys.
+**Fix.** Before it gives that refusal, the leader confirms the range as for a read, and answers 503 if the range has noted later rules than it had. That costs a refused write one round trip.
+Still open are prefix deletes, and a batch's refusal by a range other than its home's.
 
-**Test.** None but the simulator's front ends, which meet it rarely.
+**Test.** None but the simulator's front ends, which meet it rarely. The fix gave the seed another course, so its passing shows nothing.
