@@ -36,7 +36,10 @@ const isSaved = () => !pending && area.value === savedText;
 
 async function save() {
   // Pages that are not served over TLS have no `randomUUID`.
-  pending ??= { text: area.value, idempotencyKey: crypto.getRandomValues(new BigUint64Array(2)).join("-") };
+  pending ??= {
+    text: area.value,
+    idempotencyKey: crypto.getRandomValues(new BigUint64Array(2)).join("-"),
+  };
   const { text, idempotencyKey } = pending;
   const create = (name) =>
     client.put(name, text, {

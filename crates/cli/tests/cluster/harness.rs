@@ -160,6 +160,16 @@ impl Cluster {
         Pid::from_raw(self.read(&format!("data/n{node}.pid")).trim().parse().unwrap()).unwrap()
     }
 
+    /// A thread runs on until another one has taken the signal.
+    pub fn pause(&self, node: u16) {
+        kill_process(self.pid(node), Signal::STOP).unwrap();
+        until("all its threads stop", || {
+            let threads = fs::read_dir(format!("/proc/{}/task", self.pid(node))).unwrap();
+            let mut states = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("status")).ok());
+            states.all(|status| status.contains("State:\tT"))
+        });
+    }
+
     #[track_caller]
     pub fn check_memory(&self, node: u16) {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid(node))).unwrap();

@@ -5,7 +5,6 @@ use crate::{
     http::kv,
     relay::{Relay, Verdict},
 };
-use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use std::{
     io::{self, Write},
@@ -38,7 +37,7 @@ fn the_preview_names_a_put_that_only_the_survivor_has_logged() {
     let leads = |&node: &u16| cluster.node(node).get("/v1/routes?prefix=k").json()["routes"][0]["leader"] == url(node);
     let leader = (1..=3).find(leads).unwrap();
     let lost = (1..=3).filter(|&node| node != leader);
-    lost.clone().for_each(|node| kill_process(cluster.pid(node), Signal::STOP).unwrap());
+    lost.clone().for_each(|node| cluster.pause(node));
     assert_eq!(cluster.node(leader).send("PUT", &kv("k"), &[], b"").status, 504);
     lost.for_each(|node| cluster.kill(node));
     let preview = format!("recover --timeout 1s --endpoint {}", url(leader));

@@ -102,7 +102,7 @@ fn uploads_and_streams_that_began_before_go_no_further() {
 fn a_node_that_was_paused_meanwhile_refuses_the_key() {
     let secured = Secured::start();
     let (key, other, node) = (secured.key(), secured.key(), secured.cluster.node(3));
-    kill_process(secured.cluster.pid(3), Signal::STOP).unwrap();
+    secured.cluster.pause(3);
     let revoked = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| secured.revoke(&key)));
     let waiting = [key.begin(node, "PUT", "docs/kept", 0), key.begin(node, "GET", "docs/kept", 0)];
     kill_process(secured.cluster.pid(3), Signal::CONT).unwrap();

@@ -8,6 +8,7 @@ use crate::{
     harness::Cluster,
     http::{Node, kv},
 };
+use oncekv_api::copy::{StoredNotes, take_record};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use serde_json::{Value, json};
 
@@ -155,11 +156,9 @@ fn check_mirror(cluster: &Cluster, prefix: &str, format: u16) {
         let mirror = cluster.run(&format!("mirror {prefix} --status --json --to {}", cluster.endpoint()));
         assert!(mirror.json()["lag_seconds"].is_number(), "the first copy was whole");
     } else {
-        // Only the command of that release shows these notes, but the metrics still go by them.
-        let (page, label) = (cluster.node(1).get("/metrics/cluster"), format!("prefix=\"{prefix}\""));
-        let is_lag = |line: &&str| line.starts_with("oncekv_mirror_lag_seconds") && line.contains(&label);
-        let lag_s = page.text().lines().find(is_lag).and_then(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
-        assert!(lag_s.is_some_and(f64::is_finite), "the first copy was whole, yet the lag is {lag_s:?}");
+        let mut body = cluster.node(1).get(&format!("/v1/copy/notes?prefix={prefix}")).body.into();
+        let notes: StoredNotes = take_record(&mut body, usize::MAX).unwrap();
+        assert!(notes.earlier_source.is_some(), "a new mirror would not know of the earlier one");
     }
 }
 

@@ -275,7 +275,7 @@ fn a_node_that_was_paused_while_a_bucket_was_locked_does_not_change_it() {
     let site = Cluster::start("");
     assert_eq!(bucket(&site, "PUT"), 200);
     assert!(set_public(site.node(1), true) < 300);
-    kill_process(site.pid(3), Signal::STOP).unwrap();
+    site.pause(3);
     until("it is locked", || locks::lock(site.node(1), "").status == 204);
     let node = site.node(3);
     let removal = thread::spawn(move || set_public(node, false));
