@@ -28,6 +28,8 @@ const PROMPT_READ: Duration = Duration::from_millis(250);
 const SLOW_BYTES_PER_S: f64 = 1e6;
 const DUE_AFTER: Duration = Duration::from_millis(700);
 const DUE_WITHIN: Duration = Duration::from_millis(1500);
+/// One read shows no progress until it ends, so a long one gets its own time. This is that of the largest value.
+const LONGEST_READ: Duration = Duration::from_secs(17);
 const SLOWEST_USUAL: Duration = Duration::from_secs(5);
 
 struct Running {
@@ -119,7 +121,9 @@ impl ReadLine {
     /// Since when the oldest read has been due, with no progress in the queue before it.
     pub fn waiting_since(&self) -> Option<Moment> {
         let oldest = self.running.values().next()?;
-        let allowed = Duration::from_secs_f64(oldest.load_bytes as f64 / SLOW_BYTES_PER_S).clamp(DUE_AFTER, DUE_WITHIN);
+        let time_for = |bytes: u64| Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S);
+        let allowed =
+            time_for(oldest.load_bytes).clamp(DUE_AFTER, DUE_WITHIN).max(time_for(oldest.bytes).min(LONGEST_READ));
         // A disk that has only just ended a slow read may be as slow over the next.
         let usual =
             if oldest.since - self.advanced_at < DUE_AFTER { self.last_took.min(SLOWEST_USUAL) } else { allowed };
@@ -130,4 +134,15 @@ impl ReadLine {
         let is_slow = self.running.values().next().is_some_and(|oldest| now - oldest.since > SLOW_READ);
         self.queue.tick(now, self.bytes_total - self.running_bytes, is_slow && self.running_bytes >= BACKLOG_BYTES);
     }
+}
+
+#[test]
+fn one_large_read_may_take_as_long_as_a_slow_disk_needs() {
+    let due_after = |len_bytes| {
+        let (mut line, now) = (ReadLine::default(), Moment(Duration::from_secs(100)));
+        let region = Region { file: crate::disk::FileId::Mark, offset_bytes: 0, len_bytes };
+        line.pass(now, vec![(JobId(1), Job::Read(vec![region].into()))]);
+        line.waiting_since().unwrap() - now
+    };
+    assert_eq!([4096, 15_000_000, 1 << 30].map(due_after), [DUE_AFTER, Duration::from_secs(15), LONGEST_READ]);
 }
