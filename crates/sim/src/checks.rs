@@ -2,7 +2,7 @@
 
 use crate::{Cluster, Machine, ms, secs};
 use oncekv_history::Action;
-use oncekv_service::{CheckProgress, ClusterStatus, Health, Request, Response};
+use oncekv_service::{CheckProgress, ClusterStatus, Health, Reason, Request, Response};
 use oncekv_types::{Descriptor, DiskMetrics, Key, NodeId, PageSize, Scan, ScanEntry, Space, Span, Tally, Unique};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -15,12 +15,12 @@ fn user_keys() -> Span {
 }
 
 /// A node that is nearly full can become so with no put, as its index grows.
-fn is_healthy_but_for_space(status: &ClusterStatus) -> bool {
+fn is_healthy_but_for_space(cluster: &Cluster, status: &ClusterStatus) -> bool {
     let mut metrics = status.nodes.iter().filter(|node| node.up).map(|node| &node.metrics);
     let is_whole = status.complete
         && status.ranges_at_risk + status.ranges_unavailable == 0
         && metrics.clone().all(|it| it.replicas_recovering == 0 && it.disk.missing_values == 0);
-    status.health == Health::Healthy || (is_whole && metrics.any(|it| it.disk.full))
+    cluster.is_healthy(status) || (is_whole && metrics.any(|it| it.disk.full))
 }
 
 impl Cluster {
@@ -46,13 +46,21 @@ impl Cluster {
     }
 
     pub(crate) fn healthy_status(&mut self) -> Result<ClusterStatus, String> {
-        self.settled_status(|status| status.health == Health::Healthy)
+        self.settled_status(Self::is_healthy)
     }
 
-    fn settled_status(&mut self, is_good: fn(&ClusterStatus) -> bool) -> Result<ClusterStatus, String> {
+    /// A clock that has jumped stays wrong. The status may say so only if no majority of the nodes has one time.
+    pub(crate) fn is_healthy(&self, status: &ClusterStatus) -> bool {
+        let skews = Vec::from_iter(self.machines.iter().filter(|it| it.process.is_some()).map(|it| it.wall_skew_ms));
+        let has_majority = |skew| 2 * skews.iter().filter(|&other| other == skew).count() > skews.len();
+        status.health == Health::Healthy
+            || (status.reasons().eq([Reason::DisputedClocks]) && !skews.iter().any(has_majority))
+    }
+
+    fn settled_status(&mut self, is_good: fn(&Self, &ClusterStatus) -> bool) -> Result<ClusterStatus, String> {
         let node = self.any_node();
         let status = self.status(node).ok_or("placement can't be reached")?;
-        if is_good(&status) && status.ranges_moving == 0 {
+        if is_good(self, &status) && status.ranges_moving == 0 {
             return Ok(status);
         }
         let nodes = status.nodes.iter().map(|node| {
@@ -69,8 +77,9 @@ impl Cluster {
         });
         let ClusterStatus { health, ranges, ranges_at_risk, ranges_unavailable, ranges_moving, .. } = status;
         let nodes: String = nodes.collect();
+        let reasons = Vec::from_iter(status.reasons());
         Err(format!(
-            "{health:?}: of {ranges} ranges {ranges_at_risk} at risk, {ranges_unavailable} unavailable, {ranges_moving} moving;{nodes}"
+            "{health:?} {reasons:?}: of {ranges} ranges {ranges_at_risk} at risk, {ranges_unavailable} unavailable, {ranges_moving} moving;{nodes}"
         ))
     }
 
