@@ -190,7 +190,8 @@ impl Rations {
             (_, Some(&Hunger { ticks, .. })) if ticks > GRACE_TICKS || self.is_suspect(party) => {
                 let most_ticks = ticks.max(self.hungriest.map_or(0.0, |(_, ticks)| ticks.into()));
                 // Several imports would otherwise keep the queue at its longest, where it holds nobody back.
-                let sharers = (self.all_hungry_ticks / most_ticks.max(1.0)).max(1.0);
+                // It takes two rations to keep the disks busy for two.
+                let sharers = (self.all_hungry_ticks / most_ticks.max(1.0) - 1.0).max(1.0);
                 FULL_RATION.div_f64(((1.0 + ticks) / (1.0 + most_ticks).sqrt()).max(1.0) * sharers)
             }
             _ => FULL_RATION,
