@@ -8,7 +8,7 @@
 - Once all five were hungry, their rations added up to more than the disks' virtual queue could hold back.
 - A tenant's share of the line went by all tenants that had written in the last 2 s. Among 66 that was under two puts.
 
-**Fix.** A refusal counts as hunger, the hungry divide one ration among them, and shares go by the tenants that have a write open.
+**Fix.** A refusal counts as hunger, three or more that are hungry get smaller rations, and shares go by the tenants that have a write open.
 
 | Rules | The light tenants' p50 and p99, ms | Slow or refused, of 750 | The imports, a second |
 |---|---|---|---|
@@ -18,6 +18,8 @@
 | A refusal is hunger | 94 to 140, and 400 | 375 and 543 | 45 |
 | That, and divided rations | 45 and 73 | 2 to 5, all refused | 44 |
 | **Those, and shares among the busy tenants** | p99 under 100 | 0, in 12 seeds | Not noted |
+
+The rows had rations divided by the number of the hungry. Two tenants then got under 90% of the disks in one seed of seven, so the divisor is one less. With that, at most 2 puts were slow or refused, in 32 seeds.
 
 **Cost.** The imports get 88% of what is spare, as one import does, where they got all. That has not been timed on real nodes.
 

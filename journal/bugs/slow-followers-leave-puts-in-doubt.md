@@ -23,3 +23,6 @@ The simulator had 100 puts of 40 KB a second for 30 s, and followers that take 1
 A write whose leader stalls or is replaced can end in 504 as before.
 
 **Test.** `a_leader_whose_followers_are_far_too_slow_refuses_puts_at_once_and_leaves_none_in_doubt`. The first row is its workload without the fix.
+
+`the_backlog_of_a_cut_is_soon_gone` passed 100 seeds before this change, and now fails its ninth: the first put after the 5 s takes 203 ms, where 200 are allowed. That is not traced.
+Counting no write that expired during a stop, or keeping the bound at 1 MiB, made it fail its second.
