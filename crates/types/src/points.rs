@@ -56,8 +56,9 @@ impl RangeStamps {
     }
 
     /// Whether a skip in its past may have ended there. Of the ends that merges have dropped, it knows only the last.
+    /// A forced recovery gives each range an end of its own, so any such end up to that one passes.
     fn may_have_had(&self, end: Stamp) -> bool {
-        (self.is_unsettled() && end <= self.hidden_skip_end)
+        ((self.is_unsettled() || !end.ends_a_stop()) && end <= self.hidden_skip_end)
             || self.skip_ends().chain([self.hidden_skip_end]).any(|own| own.ends_same_stop_as(end))
     }
 
@@ -368,19 +369,28 @@ mod tests {
         assert!(point.is_kept_by(&[RangeStamps { hidden_skip_end: first, ..then }]));
     }
 
+    #[test]
+    fn a_point_outlasts_merges_that_drop_the_skips_of_several_recovered_ranges() {
+        let [first, second] = [2, 3].map(|ms| Stamp(ms << 16));
+        let then = range(span(0, 2), 9 << 16, 0);
+        let point = Point::exact(&[RangeStamps { skips: Skips::between(Stamp(1), first), ..then.clone() }]);
+        assert!(point.is_kept_by(&[RangeStamps { hidden_skip_end: second, ..then }]));
+    }
+
     /// A fast clock has dated the point, and a rollback has undone its run. Then only one of two ranges has skipped a stop, and they merge.
     #[test]
     fn a_skip_that_a_merge_has_dropped_stands_for_no_earlier_one_of_an_undone_run() {
         let at = |seconds: u64| Stamp::at(crate::ClusterTime(1000 * seconds));
+        let end = |seconds| Stamp(at(seconds).0 | 0xf000);
         let stamps = |last, skips| crate::Stamps { last: at(last), skips, ..Default::default() };
         let of = |stamps: crate::Stamps| RangeStamps {
             skips: stamps.skips,
             hidden_skip_end: stamps.dropped_skip_end,
             ..range(span(0, 2), stamps.last.0, 0)
         };
-        let undone = Point::exact(&[of(stamps(101, Skips::between(at(1), at(100))))]);
-        let rollback = Skips::between(at(1), at(20));
-        let lower = stamps(300, rollback.and(Skips::between(at(150), at(200))));
+        let undone = Point::exact(&[of(stamps(101, Skips::between(at(1), end(100))))]);
+        let rollback = Skips::between(at(1), end(20));
+        let lower = stamps(300, rollback.and(Skips::between(at(150), end(200))));
         let (later, merged) = (Point::exact(&[of(lower.clone())]), [of(lower.and(stamps(300, rollback)))]);
         assert_eq!([undone, later].map(|point| point.is_kept_by(&merged)), [false, true]);
     }

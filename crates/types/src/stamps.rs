@@ -27,7 +27,12 @@ impl Stamp {
     /// Whether two ranges have ended their skips of the same stop with these.
     pub(crate) fn ends_same_stop_as(self, other: Self) -> bool {
         let is_near = self.reached_at().0.abs_diff(other.reached_at().0) <= LONGEST_PAUSE.as_millis() as u64;
-        self == other || (is_near && self.0 as u16 == other.0 as u16 && self.0 as u16 >= IS_OF_RUN)
+        self == other || (is_near && self.0 as u16 == other.0 as u16 && self.ends_a_stop())
+    }
+
+    /// For the end of a skip.
+    pub(crate) fn ends_a_stop(self) -> bool {
+        self.0 as u16 >= IS_OF_RUN
     }
 
     /// No entry that is proposed from then on gets a lesser one.
