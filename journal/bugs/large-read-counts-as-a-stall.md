@@ -10,4 +10,4 @@
 
 **Cost.** A hang that begins with such a read takes that much longer to notice.
 
-**Test.** `one_large_read_may_take_as_long_as_a_slow_disk_needs`.
+**Test.** `one_large_read_may_take_as_long_as_a_slow_disk_needs`. On real nodes with capped disks, `verify` now ends with no stall.

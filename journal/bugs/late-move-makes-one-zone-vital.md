@@ -23,6 +23,7 @@ Giving the learner up would have been simpler. But its copy may be the second wh
 **Cost.** A kept member takes entries, and so its node's room and speed, as the fourth voter did.
 
 **Left.** A member that returns to a range with a stand-in still votes beside it, until three others have caught up. If one of those lacks a drive, that lasts.
+Other ranges then keep two voters in one zone, and the member that has returned stays suspended. By reading, placement picks a suspended member before a zone's twin. `cases/returning-member-leaves-one-zone-vital.py` shows both: all of 100 gets failed.
 
 **Tests.** `a_late_move_ends_with_three_voters_if_a_member_that_stays_lacks_something` and `a_fourth_voter_that_must_keep_its_copy_still_loses_its_vote` fail without the fix.
 Placement's is `of_four_voters_one_that_shares_a_zone_loses_its_vote_though_a_third_lacks_values`, and the model's `--changes shed`. On real nodes, 30 of 100 gets failed before, and none after.

@@ -84,5 +84,6 @@ fn a_leader_that_is_cut_off_calls_no_prefix_a_copy() {
             cluster.heal_network();
             cluster.wait_until_healthy();
         }
+        cluster.set_rules(&[]);
     });
 }

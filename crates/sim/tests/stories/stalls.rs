@@ -74,7 +74,8 @@ fn a_disk_that_hangs_on_reads_alone_counts_as_stalled_and_fails_no_get() {
         get_all(cluster);
         assert!(cluster.metrics(leader).disk.stalled && cluster.metrics(leader).leaders == 0);
         // A node that has yet to hear of the stall may still ask that one, which tries its disk for 0.2 s.
-        (0..KEYS).for_each(|number| _ = version(within(cluster, ms(400), number % 4, get(number))));
+        cluster.sleep(ms(500));
+        (0..KEYS).for_each(|number| _ = version(within(cluster, ms(100), number % 4, get(number))));
     });
 }
 

@@ -156,7 +156,8 @@ fn check_mirror(cluster: &Cluster, prefix: &str, format: u16) {
         let mirror = cluster.run(&format!("mirror {prefix} --status --json --to {}", cluster.endpoint()));
         assert!(mirror.json()["lag_seconds"].is_number(), "the first copy was whole");
     } else {
-        let mut body = cluster.node(1).get(&format!("/v1/copy/notes?prefix={prefix}")).body.into();
+        let path = format!("/v1/copy/notes?prefix={prefix}");
+        let mut body = crate::http::exchange(cluster.node(1).port, "GET", &path, &[], b"").body.into();
         let notes: StoredNotes = take_record(&mut body, usize::MAX).unwrap();
         assert!(notes.earlier_source.is_some(), "a new mirror would not know of the earlier one");
     }
