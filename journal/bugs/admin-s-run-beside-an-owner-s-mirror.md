@@ -6,4 +6,6 @@
 
 **Cause.** Only the process that leads the rounds writes the settings, and that is the one with the least random id.
 
-**Open.** See `cases/admin-s-run-beside-an-owner-s-mirror.py`.
+**Fix.** No promotion [needs an admin](owner-s-restore-locks-the-cluster.md) any more, so there is nothing to accept in advance. An admin who wants the shorter rule sets it afterwards, or runs the promotion.
+
+**Test.** `an_owner_s_promotion_keeps_as_much_history_as_an_admin_s_rule_and_the_source_did`.

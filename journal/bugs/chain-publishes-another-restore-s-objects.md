@@ -6,4 +6,8 @@
 
 **Cause.** `has_own_objects` takes every value with a given date for the chain's.
 
-**Open.** See `cases/chain-publishes-another-restore-s-objects.py`.
+**Fix.** Among other keys, no bucket gets a new policy. To tell the chain's objects from others takes its whole listing, and an increment may list only changes. The scan of the bucket is gone.
+
+**Cost.** The operator must set a new policy there by hand, as with release 0.7.0. The restore names the bucket.
+
+**Test.** `among_other_keys_a_bucket_loses_its_policy_with_its_chain_but_gets_no_new_one`.

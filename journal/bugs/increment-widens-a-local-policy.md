@@ -6,4 +6,8 @@
 
 **Cause.** With no digests in the note, `following` lets any policy replace any other. It only keeps a bucket that has none from getting one.
 
-**Open.** It has no case, since it needs the earlier release.
+**Fix.** With no digests, a bucket follows only if the backup has no policy for it, or the same one (`may_publish`).
+
+**Cost.** If the source changes a policy between a restore by release 0.7.0 and the next, the operator must set it too.
+
+**Test.** `a_bucket_of_which_release_0_7_0_has_noted_nothing_may_lose_its_policy_but_gets_no_other`.

@@ -1,9 +1,9 @@
 //! Keeps an owner from weakening an admin's history rule by way of a copy.
 //!
-//! No rule acts while a prefix is locked, so an owner's mirror follows its source whatever that keeps. But only an admin may unlock
-//! a copy that keeps less than admins' rules did.
+//! No rule acts while a prefix is locked, so an owner's mirror follows its source whatever that keeps. But when an owner unlocks
+//! it, each key keeps at least what it did by admins' rules, and what it did at the source. No unlock is refused for that.
 
-use crate::locks::{Table, unlock};
+use crate::locks::{Table, inherited, unlock};
 use oncekv_types::{History, Key, PrefixRules, Rule, Rules, Space};
 use std::collections::BTreeMap;
 
@@ -41,22 +41,28 @@ pub(crate) fn note_owner_s(table: &mut Table, prefix: &str, mut admins: Kept) {
     table.get_mut(prefix).and_then(|rules| rules.copy.as_mut()).expect("it is a copy").admins_kept = Some(admins);
 }
 
-/// A prefix whose keys would keep less once the copy is unlocked than they do by admins' rules, wider ones included.
-pub(crate) fn weakened(table: &Table, prefix: &str) -> Option<String> {
-    replaced(table, prefix)?;
-    let (admins, new) = (of_admins(table, prefix), unlocked(table, prefix));
+/// The rules that it takes for no key to keep less, once the copy is unlocked, than it does by admins' rules, wider ones included.
+pub(crate) fn lengthened(table: &Table, prefix: &str) -> BTreeMap<String, Rule> {
+    if replaced(table, prefix).is_none() {
+        return BTreeMap::new();
+    }
+    let admins = of_admins(table, prefix);
+    let new = Table::from_iter(unlocked(table, prefix).into_iter().map(|(own, rules)| (own, rules.exported())));
     let record = |history| PrefixRules { rule: Some(Rule { history, expire: None }), ..PrefixRules::default() };
     let mut old = new.clone();
     old.retain(|own, _| !own.starts_with(prefix));
     old.extend(admins.iter().map(|(own, history)| (own.clone(), record(*history))));
-    let tables = [old, new.clone()].map(Rules::from);
-    let is_weakened = |own: &&String| match tables.each_ref().map(|it| it.rule(&Key::new(Space::User, own))?.history) {
-        [Some(old), Some(new)] => {
-            new.every_s > old.every_s || new.for_s.unwrap_or(u32::MAX) < old.for_s.unwrap_or(u32::MAX)
-        }
-        [old, _] => old.is_some(),
+    let old = Rules::from(old);
+    let lengthen = |own: &String| {
+        let least = old.rule(&Key::new(Space::User, own))?.history?;
+        let rule = new.get(own).and_then(|rules| rules.rule).or_else(|| inherited(&new, own).rule).unwrap_or_default();
+        // With no history, the versions that the source still has stay for good.
+        let History { every_s, for_s } = rule.history.unwrap_or(History { for_s: None, ..least });
+        let for_s = for_s.zip(least.for_s).map(|(own, least)| own.max(least));
+        let history = Some(History { every_s: every_s.min(least.every_s), for_s });
+        (history != rule.history).then(|| (own.clone(), Rule { history, ..rule }))
     };
-    new.keys().filter(|own| own.starts_with(prefix)).chain(admins.keys()).find(is_weakened).cloned()
+    new.keys().filter(|own| own.starts_with(prefix)).chain(admins.keys()).filter_map(lengthen).collect()
 }
 
 /// Once the copy is unlocked. A rule that now stands in for one of the `admins` is theirs, and so is all that one has accepted.

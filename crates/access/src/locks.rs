@@ -31,7 +31,7 @@ pub struct CopiedRules {
     pub serial_floor: u64,
 }
 
-/// A prefix's lock, and a prefix within it for whose sake only an admin may unlock it.
+/// A prefix's lock, and a prefix within it whose history an owner's unlock would lengthen.
 pub type Locked = (CopyLock, Option<String>);
 
 impl Access {
@@ -40,7 +40,8 @@ impl Access {
         let own = self.all_rules().await?;
         // Its serial comes later, and so is no less than theirs.
         let serial_floor = self.rules.serial().await? + serial_offset(&own) + 1;
-        let lock = own.get(prefix).and_then(|rules| Some((rules.copy.clone()?, histories::weakened(&own, prefix))));
+        let lock = own.get(prefix).and_then(|rules| rules.copy.clone());
+        let lock = lock.map(|lock| (lock, histories::lengthened(&own, prefix).into_keys().next()));
         Ok((copied(exported(own), prefix, serial_floor), lock))
     }
 
@@ -112,16 +113,19 @@ impl Access {
         self.write_table(through, |table| within_share(grant, table, edit)).await
     }
 
-    /// Returns once every leader takes writes there, under the source's rules.
+    /// Returns once every leader takes writes there, under the source's rules, and with no less history than admins have asked for.
     pub async fn unlock_copy(&self, through: &dyn Service, grant: &Grant, prefix: &str) -> Result<(), AccessError> {
         let unlock = |table: &mut Table| {
             if !copies(table).contains_key(prefix) {
                 return Ok(());
             }
-            histories::weakened(table, prefix).map_or(Ok(()), |_| grant.require(Role::Admin))?;
+            let (is_admin, lengthened) = (grant.require(Role::Admin).is_ok(), histories::lengthened(table, prefix));
             table.entry(String::new()).or_default().serial_offset = NonZeroU64::new(serial_offset(table) + 1);
             let (admins, theirs) = (histories::of_admins(table, prefix), unlock(table, prefix));
-            histories::hand_over(table, prefix, &admins, grant.require(Role::Admin).is_ok());
+            for (own, rule) in lengthened.into_iter().filter(|_| !is_admin) {
+                table.entry(own).or_default().set_rule(Some(rule));
+            }
+            histories::hand_over(table, prefix, &admins, is_admin);
             let Some(theirs) = theirs else { return Ok(()) };
             inherited(table, prefix).check_bucket_against(&theirs).map_err(AccessError::BucketDiffers)
         };
@@ -272,7 +276,7 @@ pub(crate) fn follow_shorter_prefixes(before: &Table, table: &mut Table) {
 }
 
 /// What shorter prefixes say of this one's keys. The rule has the same effect if it is set on the prefix itself.
-fn inherited(table: &Table, prefix: &str) -> PrefixRules {
+pub(crate) fn inherited(table: &Table, prefix: &str) -> PrefixRules {
     let (mut inherited, mut is_versioned) = (PrefixRules::default(), false);
     let ends = (0..=prefix.len()).rev().filter(|&end| prefix.is_char_boundary(end));
     for (end, rules) in ends.filter_map(|end| Some((end, table.get(&prefix[..end])?))) {

@@ -38,6 +38,9 @@ const ASKS_STATUS_EVERY: Duration = Duration::from_secs(10);
 /// While the target still has unreadable values. Those may be another prefix's, so it doubles each time.
 const CHECKS_AGAIN_AFTER: Duration = Duration::from_secs(300);
 
+pub(crate) const KEEPS_MORE_HISTORY: &str = "The source's rules keep less history than an admin's here did, so they have been \
+    lengthened, perhaps with no time limit. See `oncekv rule show`; an admin may shorten them";
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("action").args(["status", "promote", "switch", "overwrite"]))]
 #[command(group = clap::ArgGroup::new("losing").args(["promote", "overwrite"]))]
@@ -221,7 +224,7 @@ async fn make_readable(mirror: &Mirror<Http>, (cluster, site): Target<'_>) -> Re
     let left = count().await?;
     ensure!(
         left == 0,
-        "the target still can't read {}; see that the source can, and run this again",
+        "the target still can't read {}; see that the source can, and run this again. If another mirror is running, give it time to send its share first",
         counted(left, "value")
     );
     Ok(())
@@ -250,7 +253,10 @@ async fn watch_values(mirror: &Mirror<Http>, target: &Cluster) -> Infallible {
 }
 
 fn report_promotion(output: &Cluster, promotion: Promotion, may_lack_values: bool, more: &str) -> Result<()> {
-    let Promotion { progress, is_whole, has_refused_settings, lacks_unconfirmed } = promotion;
+    let Promotion { progress, is_whole, has_refused_settings, lacks_unconfirmed, keeps_more_history } = promotion;
+    if keeps_more_history {
+        warn(KEEPS_MORE_HISTORY);
+    }
     if may_lack_values {
         warn(
             "The target may have values that it can't read, and a mirror back won't bring those. Run `oncekv verify` there, and restore them from a backup of the source",

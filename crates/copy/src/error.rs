@@ -32,11 +32,6 @@ pub enum Error {
     /// It can't be promoted until an operator has seen to this.
     #[error("at the target, {0}")]
     BucketDiffers(oncekv_types::BucketDiffers),
-    /// See [`CopySettings::weakened_prefix`](oncekv_api::copy::CopySettings::weakened_prefix).
-    #[error(
-        "the copy keeps less history of {0:?} than an admin's rule at the target did, so its promotion needs an admin key there"
-    )]
-    NeedsAdmin(String),
     #[error("only the target has {0} of its values, versions or deletes")]
     WouldLose(u64),
     #[error("the target has received much that is newer than its last complete snapshot")]

@@ -314,7 +314,6 @@ impl<T: Transport> Mirror<T> {
             }
             // So that the source takes no writes for as short a time as can be.
             self.run(Until::CaughtUp).await?;
-            target.check_may_unlock().await?;
             source.lock_for_switch(&self.options.target_name, &sites.there).await?;
             self.promote_once_equal().await?
         } else if source.settings().await?.copy_of.is_some() {

@@ -32,6 +32,8 @@ pub struct Promotion {
     pub has_refused_settings: bool,
     /// See [`Plan::lacks_unconfirmed`].
     pub lacks_unconfirmed: bool,
+    /// See [`CopySettings::weakened_prefix`](oncekv_api::copy::CopySettings::weakened_prefix).
+    pub keeps_more_history: bool,
 }
 
 /// Once it has returned, no write of a mirror or a restore applies, however long that has stalled.
@@ -58,18 +60,25 @@ pub(crate) async fn promote_if<T: Transport>(
             // A switch has locked it and has not ended, or `recover` has lost its plan.
             (None, None) if target.settings().await?.copy_of.is_some() => {
                 let is_whole = is_only_locked(target, &notes).await?;
-                return target.unlock(None).await.map(|()| Promotion { is_whole, ..Promotion::default() });
+                let keeps_more_history = target.unlock(None).await?;
+                return Ok(Promotion { is_whole, keeps_more_history, ..Promotion::default() });
             }
             (None, None) => Err(Error::Unfit("the target has no copy of exactly this prefix")),
             (Some(plan), _) if plan.note.state == State::Promoted => {
                 // `recover` may have brought this plan back, in place of a later copy's.
                 let is_whole = plan.note.base.is_some() && plan.note.eras == notes.eras;
                 let is_whole = is_whole || is_only_locked(target, &notes).await?;
-                target.unlock(Some(plan.version)).await?;
+                let keeps_more_history = target.unlock(Some(plan.version)).await?;
                 let behind = |it: Progress| Progress { lag_seconds: lag_seconds(&plan), ..it };
                 let Plan { has_refused_settings, lacks_unconfirmed, .. } = plan.note;
                 let (progress, is_whole) = (notes.progress().map(behind), is_whole && !has_refused_settings);
-                return Ok(Promotion { progress, is_whole, has_refused_settings, lacks_unconfirmed });
+                return Ok(Promotion {
+                    progress,
+                    is_whole,
+                    has_refused_settings,
+                    lacks_unconfirmed,
+                    keeps_more_history,
+                });
             }
             (Some(plan), _) if plan.note.state == State::Promoting => {
                 if generation.is_none() {
@@ -79,7 +88,6 @@ pub(crate) async fn promote_if<T: Transport>(
             }
             (Some(_), _) if unsealed == Unsealed::Refuse && has_much_staged(&notes) => Err(Error::MuchStaged),
             (Some(mut plan), _) => {
-                target.check_may_unlock().await?;
                 let installs_more = unsealed == Unsealed::Install;
                 let end = |plan: &mut Plan| {
                     plan.state = State::Promoting;

@@ -204,9 +204,6 @@ impl Rounds {
         if let Err(differs) = own.inherited.check_bucket_against(&wanted.inherited) {
             shared.tell(Event::Trouble(Error::BucketDiffers(differs)));
         }
-        if let Some(prefix) = &own.weakened_prefix {
-            shared.tell(Event::Trouble(Error::NeedsAdmin(prefix.clone())));
-        }
         let mut settings = (digest(&wanted), digest(&own));
         let is_above_floor = |part: &&Part| part.serial.unwrap_or(wanted.serial_floor) > own.serial_floor;
         if plan.note.settings != Some(settings) || parts.iter().flatten().any(is_above_floor) {

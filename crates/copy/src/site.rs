@@ -312,14 +312,10 @@ impl<T: Transport> Site<T> {
         self.change_table(Method::PUT, "/v1/copy", json(&lock), notes.plan.as_ref().map(|plan| plan.version)).await
     }
 
-    /// The site refuses such an unlock too, but doesn't say why.
-    pub(crate) async fn check_may_unlock(&self) -> Result<()> {
-        self.settings().await?.weakened_prefix.map_or(Ok(()), |prefix| Err(Error::NeedsAdmin(prefix)))
-    }
-
-    pub(crate) async fn unlock(&self, plan: Option<Version>) -> Result<()> {
-        self.check_may_unlock().await?;
-        self.change_table(Method::DELETE, "/v1/copy", Bytes::new(), plan).await
+    /// Says whether the site keeps more history than the source, for the sake of an admin's rule.
+    pub(crate) async fn unlock(&self, plan: Option<Version>) -> Result<bool> {
+        let keeps_more = self.settings().await?.weakened_prefix.is_some();
+        self.change_table(Method::DELETE, "/v1/copy", Bytes::new(), plan).await.map(|()| keeps_more)
     }
 
     async fn change_table(&self, method: Method, path: &str, body: Bytes, plan: Option<Version>) -> Result<()> {

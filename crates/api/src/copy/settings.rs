@@ -27,7 +27,7 @@ pub struct CopySettings<Buckets = BTreeMap<String, serde_json::Value>> {
     /// Only in an answer: as in [`Lock`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub switch_eras: Option<u64>,
-    /// Only in an answer, and not to an admin: the copy keeps less history here than an admin's rule did, so only an admin may unlock it.
+    /// Only in an answer, and not to an admin: the copy keeps less history here than an admin's rule did, so this key's unlock will lengthen that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub weakened_prefix: Option<String>,
 }

@@ -46,7 +46,7 @@ pub fn restore(job: &Job, mut note: Option<&mut Note>) -> Result<Report> {
     let buckets = buckets::Changes::plan(job, note.as_deref_mut()).context("nothing was restored")?;
     note.map_or(Ok(()), |note| note.begin(&job.chain)).context("nothing was restored")?;
     let registries = settings::add(job, true).context("no value was restored")?;
-    buckets.begin(job).context("no value was restored")?;
+    buckets.apply(job).context("no value was restored")?;
     let mut staging = None;
     if let Some(site) = &job.site {
         let (mut feed, rules) =
@@ -74,7 +74,6 @@ pub fn restore(job: &Job, mut note: Option<&mut Note>) -> Result<Report> {
         let _or_the_next_attempt_does = (restored.is_err().then(|| drop_staged(job, feed)), wait(feed.end()));
     }
     let (mut totals, left_out) = (restored?, among.count_missing()?);
-    buckets.finish(job)?;
     totals.versions = totals.versions.saturating_sub(left_out);
     job.omissions.add(Omission::VersionsOfOtherKeys, left_out);
     Ok(Report { totals, destroyed: 0, registries })

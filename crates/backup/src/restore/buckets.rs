@@ -1,6 +1,7 @@
 //! Has each bucket that is as the chain's last restore left it follow the chain's policy and CORS rules.
 //!
-//! Invariant: no new policy serves a value that the chain has deleted, or that a client has written here. No old one serves a new value.
+//! Invariant: a policy is put in place only where the cluster holds just the chain's keys, and the note shows that the bucket is
+//! unchanged. No old one serves a new value.
 
 use super::{Job, note::Note, omissions::Omission, settings::read};
 use crate::{
@@ -9,21 +10,28 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries};
-use oncekv_client::{Entry, Method};
+use oncekv_client::Method;
 use oncekv_command::output::warn;
-use oncekv_types::{Format, PUT_AT};
+use oncekv_types::Format;
 use serde_json::{Value, json};
 
 /// Those of a record that say who may read its objects.
-const FIELDS: [&str; 4] = [POLICY, "is_policy_held", "cors", "is_cors_held"];
+const FIELDS: [&str; 4] = [POLICY, IS_POLICY_HELD, "cors", "is_cors_held"];
+const IS_POLICY_HELD: &str = "is_policy_held";
 
 /// A bucket's date is left out, as one that was here before keeps its own.
 pub fn digest((name, bucket): (&String, &Value)) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&(name, settings_of(bucket))).expect("they are plain data"))
 }
 
+/// Whether the `saved` record may let anyone read an object that the `own` one doesn't.
+fn may_publish(own: &Value, saved: &Value) -> bool {
+    let ends_hold = own[IS_POLICY_HELD] == true && saved[IS_POLICY_HELD] != true;
+    saved.get(POLICY).is_some_and(|policy| own[POLICY] != *policy || ends_hold)
+}
+
 /// The backup's records of those that are to follow it. Release 0.7.0 has noted nothing, and never changed a bucket. If it `may_guess`,
-/// one then follows unless it would turn public.
+/// one then follows unless that may publish something.
 pub fn following(job: &Job, note: Option<&Note>, own: &Buckets, may_guess: bool) -> Buckets {
     let Some((saved, note)) = job.registries().zip(note.filter(|it| it.is_continued_by(&job.chain))) else {
         return Buckets::new();
@@ -31,7 +39,7 @@ pub fn following(job: &Job, note: Option<&Note>, own: &Buckets, may_guess: bool)
     let follows = |(name, saved): &(&String, &Value)| {
         let Some(own) = own.get(*name).filter(|own| settings_of(own) != settings_of(saved)) else { return false };
         let Some(restored) = &note.next.buckets else {
-            let follows = may_guess && (own.get(POLICY).is_some() || saved.get(POLICY).is_none());
+            let follows = may_guess && !may_publish(own, saved);
             if follows {
                 let present = json!(settings_of(own));
                 warn(format_args!(
@@ -75,11 +83,13 @@ pub fn compare(job: &Job, own: &Buckets) -> Result<()> {
     Ok(())
 }
 
-/// For a restore among other keys, which locks nothing. Each has a name, and its record before, during and after the restore.
-pub struct Changes(Vec<(String, [Value; 3])>);
+/// For a restore among other keys. Each has a name, and its record before and after.
+///
+/// None gets a new policy: clients and other restores may have put objects there, and an increment doesn't list the chain's own.
+pub struct Changes(Vec<(String, [Value; 2])>);
 
 impl Changes {
-    /// It changes only the note, which must be saved before they [begin](Self::begin).
+    /// It changes only the note, which must be saved before they are [applied](Self::apply).
     pub fn plan(job: &Job, note: Option<&mut Note>) -> Result<Self> {
         if job.registries().is_none_or(|saved| saved.buckets.is_empty()) {
             return Ok(Self(Vec::new()));
@@ -87,15 +97,10 @@ impl Changes {
         let (mut own, mut changes) = (read(job.client)?.unwrap_or_default().buckets, Vec::new());
         let may_change = job.options.overwrite && job.site.is_some() && job.probe.format >= Format::EIGHTH;
         for (name, saved) in following(job, note.as_deref().filter(|_| may_change), &own, true) {
-            let (before, mut during) = (own[&name].clone(), own[&name].clone());
-            if before[POLICY] != saved[POLICY] {
-                if saved.get(POLICY).is_some() && has_own_objects(job, &name)? {
-                    continue;
-                }
-                during.as_object_mut().into_iter().for_each(|fields| _ = fields.remove(POLICY));
+            if !may_publish(&own[&name], &saved) {
+                let before = own.insert(name.clone(), saved.clone()).expect("it has settings of its own");
+                changes.push((name, [before, saved]));
             }
-            own.insert(name.clone(), saved.clone());
-            changes.push((name, [before, during, saved]));
         }
         compare(job, &own)?;
         // For a run that is interrupted.
@@ -107,31 +112,12 @@ impl Changes {
     }
 
     /// Before any value is restored.
-    pub fn begin(&self, job: &Job) -> Result<()> {
-        self.0.iter().try_for_each(|(name, [before, during, _])| replace(job, name, before, during))
+    pub fn apply(&self, job: &Job) -> Result<()> {
+        self.0.iter().try_for_each(|(name, [before, after])| replace(job, name, before, after))
     }
-
-    /// Once all are, and the chain's deletes are done.
-    pub fn finish(&self, job: &Job) -> Result<()> {
-        self.0.iter().try_for_each(|(name, [_, during, after])| replace(job, name, during, after))
-    }
-}
-
-/// In doubt, it says yes.
-fn has_own_objects(job: &Job, bucket: &str) -> Result<bool> {
-    let mut scanner = wait(job.client.scan(&format!("{bucket}/")).attributes().modified_given().read_ahead())?;
-    while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
-        if !record.modified_given || record.attributes.is_some_and(|it| it.contains_key(PUT_AT)) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 fn replace(job: &Job, name: &str, old: &Value, new: &Value) -> Result<()> {
-    if old == new {
-        return Ok(());
-    }
     let registries = Registries { buckets: [(name.into(), new.clone())].into(), ..Registries::default() };
     let replaces = Some((name.into(), old.clone()));
     let request = RestoreRegistries { registries, old_admin_key: None, add_access_keys: false, replaces };

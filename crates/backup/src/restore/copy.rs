@@ -14,13 +14,14 @@ use crate::{
     archive::Listed,
     chain::Place,
     listing::{Line, Walk, kept_name},
+    mirror::KEEPS_MORE_HISTORY,
     site::Http,
     threads::{for_each, retrying, retrying_as, wait},
 };
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use oncekv_api::{RegistriesRestored, copy::MAX_ROWS};
-use oncekv_command::transfer::Totals;
+use oncekv_command::{output::warn, transfer::Totals};
 use oncekv_copy::{Error, Feed, ListedRow, Site, StagedRow, Standing};
 use oncekv_types::{Key, Row, Span};
 use serde::{Deserialize, Serialize};
@@ -72,7 +73,11 @@ pub fn restore(job: &Job, copy_of: Option<&str>, note: Option<&Note>) -> Result<
     if job.options.standby {
         return filled;
     }
+    let keeps_more_history = wait(site.settings()).is_ok_and(|it| it.weakened_prefix.is_some());
     let promoted = persist(|| feed.promote());
+    if keeps_more_history && promoted.is_ok() {
+        warn(KEEPS_MORE_HISTORY);
+    }
     let promoted = promoted.map_err(|error| match error.downcast_ref() {
         Some(Error::Overtaken) => error,
         _ => error.context("the prefix takes no writes until this is run again, or `oncekv mirror --promote`"),

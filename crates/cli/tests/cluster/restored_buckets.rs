@@ -21,13 +21,16 @@ const PUBLIC: &str = r#"{"Version": "2012-10-17",
     "Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::docs/*"}]}"#;
 
 fn set_public(node: Node, is_public: bool) {
+    set_policy(node, is_public.then_some(PUBLIC));
+}
+
+fn set_policy(node: Node, policy: Option<&str>) {
     let (s3, hour) = (Node { port: node.s3_port() }, Duration::from_secs(3600));
     let (endpoint, key) = (format!("http://127.0.0.1:{}", s3.port), Credentials::new(Node::OPEN.0, Node::OPEN.1));
     let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, "docs", "us-east-1").unwrap();
     let (mut put, mut delete) = (bucket.create_bucket(&key), bucket.delete_bucket(&key));
     [put.query_mut(), delete.query_mut()].into_iter().for_each(|query| query.insert("policy", ""));
-    let (method, url, body) =
-        if is_public { ("PUT", put.sign(hour), PUBLIC) } else { ("DELETE", delete.sign(hour), "") };
+    let (method, url, body) = policy.map_or(("DELETE", delete.sign(hour), ""), |it| ("PUT", put.sign(hour), it));
     assert!(s3.send(method, &url.as_str()[endpoint.len()..], &[], body.as_bytes()).status < 300);
 }
 
@@ -89,38 +92,38 @@ fn a_backup_has_no_policy_that_was_set_just_after_its_point() {
 }
 
 #[test]
-fn a_bucket_follows_its_chain_among_other_keys_unless_that_would_publish_a_client_s_object() {
+fn among_other_keys_a_bucket_loses_its_policy_with_its_chain_but_gets_no_new_one() {
     let [source, target] = sites();
     let follow = |number: u32| {
         let since = if number > 1 { format!("--since {}.tar", number - 1) } else { String::new() };
         target.run(&format!("restore --overwrite {}", back_up(&source, &format!("{number}.tar {since}"))))
     };
     bucket(&source, "PUT");
-    put(&source, "docs/index private", "1");
+    set_public(source.node(1), true);
+    put(&source, "docs/index staff/pay", "1");
     follow(1).text();
     put(&target, "own", "1");
-    set_public(source.node(1), true);
-    follow(2).text();
     assert_eq!(unsigned_get(&target, "docs/index"), 200);
-    target.run("mv private docs/own").text();
     set_public(source.node(1), false);
     put(&source, "docs/salaries", "1");
-    follow(3).text();
+    follow(2).text();
     assert_eq!(unsigned_get(&target, "docs/salaries"), 403);
 
+    target.run(&format!("restore {} --prefix staff/ --into docs/", source.path("1.tar").display())).text();
     set_public(source.node(1), true);
-    follow(4).fails_with(r#"of the bucket "docs" as they are"#);
-    assert_eq!(unsigned_get(&target, "docs/own"), 403);
-    set_public(source.node(1), false);
-    follow(5).text();
+    let ran = follow(3);
+    assert_eq!(unsigned_get(&target, "docs/pay"), 403);
+    ran.fails_with(r#"of the bucket "docs" as they are"#);
+    set_public(target.node(1), true);
+    follow(4).text();
 }
 
 #[test]
-fn a_bucket_of_which_release_0_7_0_has_noted_nothing_follows_its_chain_unless_it_would_turn_public() {
-    for was_public in [true, false] {
+fn a_bucket_of_which_release_0_7_0_has_noted_nothing_may_lose_its_policy_but_gets_no_other() {
+    let narrow = PUBLIC.replace("docs/*", "docs/pub/*");
+    for (own, saved) in [(Some(PUBLIC), None), (None, Some(PUBLIC)), (Some(&*narrow), Some(PUBLIC))] {
         let [source, target] = sites();
         bucket(&source, "PUT");
-        set_public(source.node(1), was_public);
         put(&source, "docs/index", "1");
         target.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
         let mut note = target.node(1).get("/v1/last-restore?prefix=").json();
@@ -130,9 +133,10 @@ fn a_bucket_of_which_release_0_7_0_has_noted_nothing_follows_its_chain_unless_it
             204
         );
         put(&target, "own", "1");
-        set_public(source.node(1), !was_public);
+        set_policy(target.node(1), own);
+        set_policy(source.node(1), saved);
         let ran = target.run(&format!("restore --overwrite {}", back_up(&source, "2.tar --since 1.tar")));
-        assert_eq!((ran.ok, unsigned_get(&target, "docs/index")), (was_public, 403), "{}", ran.err);
+        assert_eq!((ran.ok, unsigned_get(&target, "docs/index")), (saved.is_none(), 403), "{}", ran.err);
     }
 }
 

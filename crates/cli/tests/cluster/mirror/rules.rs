@@ -206,7 +206,7 @@ fn an_expiry_that_recover_may_have_revived_is_copied_only_once_it_is_confirmed()
 }
 
 #[test]
-fn only_an_admin_promotes_an_owner_s_copy_that_keeps_less_than_an_admin_s_rule_did() {
+fn an_owner_s_promotion_keeps_as_much_history_as_an_admin_s_rule_and_the_source_did() {
     let ([source], (target, admin)) = (sites(), Cluster::secured("--nodes 1"));
     let as_admin = |words: &str| target.run(&format!("{words} --token-file {admin}"));
     let made = as_admin("key create eve --role owner --prefix eve/ --json").json();
@@ -214,27 +214,49 @@ fn only_an_admin_promotes_an_owner_s_copy_that_keeps_less_than_an_admin_s_rule_d
     let run = |key: &str, options: &str| {
         source.run(&format!("mirror eve/ --to {} --to-token-file {key} {options}", target.endpoint()))
     };
+    let kept = || {
+        let shown = as_admin("rule show eve/a/b/key --json").json();
+        shown["rules"].as_object().unwrap().values().next_back().map_or(json!(null), |rule| rule["history"].clone())
+    };
     // The target's admin does the first, and the source's the second.
-    for (own, theirs, needs_admin) in [
-        ("show", "set eve/a/ --history", false),
-        ("show", "remove eve/a/", false),
-        ("set eve/a/b/ --for 9d", "set eve/ --for 30d", false),
-        ("show", "set eve/ --for 8d", true),
-        ("show", "set eve/ --history", false),
-        ("show", "set eve/ --every 1h", true),
-        ("set --all --for 9d", "remove eve/", true),
-        ("show", "show", false),
+    for (own, theirs, key, history, is_lengthened) in [
+        ("show", "set eve/a/ --history", "owner.key", json!({}), false),
+        ("show", "remove eve/a/", "owner.key", json!(null), false),
+        ("set eve/a/b/ --for 9d", "set eve/ --for 8d", "owner.key", json!({ "for": "9d" }), true),
+        ("show", "set eve/ --for 30d", "owner.key", json!({ "for": "30d" }), false),
+        ("show", "set eve/ --for 8d", "owner.key", json!({ "for": "30d" }), true),
+        ("show", "set eve/ --every 1h --for 40d", "owner.key", json!({ "for": "40d" }), true),
+        ("show", "set eve/ --for 8d", &*admin, json!({ "for": "8d" }), false),
+        // The source would destroy none of the versions that it still has.
+        ("set --all --for 9d", "remove eve/", "owner.key", json!({}), true),
     ] {
         as_admin(&format!("rule {own}")).text();
         source.run(&format!("rule {theirs}")).text();
         run("owner.key", "--once --resume").text();
-        if needs_admin {
-            ["--switch", "--promote"].iter().for_each(|it| run("owner.key", it).fails_with("needs an admin key"));
-            let headers = [("authorization", &*format!("Bearer {}", source.read("owner.key")))];
-            assert_eq!(crate::http::exchange(target.port, "DELETE", "/v1/copy?prefix=eve/", &headers, b"").status, 403);
-        }
-        run(if needs_admin { &admin } else { "owner.key" }, "--promote").text();
+        let ran = run(key, "--promote");
+        assert_eq!((ran.ok, ran.err.contains("lengthened"), kept()), (true, is_lengthened, history), "{}", ran.err);
     }
+    // As release 0.7.0 ends a switch, once it has locked the source.
+    run("owner.key", "--once --resume").text();
+    let headers = [("authorization", &*format!("Bearer {}", source.read("owner.key")))];
+    assert_eq!(crate::http::exchange(target.port, "DELETE", "/v1/copy?prefix=eve/", &headers, b"").status, 204);
+    assert_eq!(kept(), json!({}));
+}
+
+#[test]
+fn an_owner_s_restore_of_a_shorter_history_rule_keeps_the_admin_s_and_leaves_no_lock() {
+    let ([source], (target, admin)) = (sites(), Cluster::secured("--nodes 1"));
+    let run = |words: &str, key: &str| target.run(&format!("{words} --token-file {key}"));
+    let restore = |words, key| run(&format!("restore {}", crate::restored_histories::back_up(&source, words)), key);
+    source.run("rule set eve/ --for 30d").text();
+    put(&source, "eve/a", "1");
+    restore("0.tar", &admin).text();
+    target.write("owner.key", run("key create job --role owner --json", &admin).json()["token"].as_str().unwrap());
+    source.run("rule set eve/ --for 7d").text();
+    let ran = restore("1.tar --since 0.tar", "owner.key");
+    assert!(ran.ok && ran.err.contains("lengthened"), "{}", ran.err);
+    assert_eq!(run("rule show --json", &admin).json()["rules"]["eve/"]["history"], json!({ "for": "30d" }));
+    run("mv eve/a eve/b", "owner.key").text();
 }
 
 #[test]
