@@ -13,3 +13,6 @@
 **Cost.** While seats are short, a client that was paused with many calls open has to send some again.
 
 **Tests.** `connections_that_go_on_reading_no_answers_keep_no_more_seats_than_others_get`.
+
+**It first broke honest scans.** With no seat free, a connection lost even its only call after a pause of 2 s. The round's check of the fixes found that.
+Each now keeps 16, so 256 stalled connections can take all seats: `a_connection_with_a_few_calls_loses_none_to_a_crowd`.

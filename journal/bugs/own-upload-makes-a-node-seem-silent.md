@@ -11,3 +11,6 @@
 **Cost.** A download, or an upload of over 16 MiB, leaves a dead machine 4 s later.
 
 **Tests.** `a_node_whose_probes_wait_behind_an_upload_is_not_left`.
+
+**It first slowed failovers.** Any answer that had begun counted as a transfer, so a plain get waited 4.7 s for a dead node, not 0.65. The round's check of the fixes found that.
+A get that arrives whole now leaves its first node at once, and is patient only in later attempts: `a_get_leaves_a_node_that_falls_silent_amid_its_answer_in_time`.

@@ -11,3 +11,6 @@
 **Cost.** Such a key can have at most half of each limit.
 
 **Tests.** `one_owner_s_lifecycles_leave_room_for_another_s` and `one_tenant_s_cors_rules_leave_room_for_another_s`.
+
+**It first kept an owner from turning an expiry off,** once another tenant had grown, since `false` is longer than `true`. The round's check of the fixes found that.
+Times and flags no longer count as growth: `an_owner_past_its_share_can_still_lengthen_an_expiry_or_turn_it_off`.

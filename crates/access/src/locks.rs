@@ -182,16 +182,27 @@ pub(crate) fn within_share(
     table: &mut Table,
     edit: impl Fn(&mut Table) -> Result<(), AccessError>,
 ) -> Result<(), AccessError> {
-    let before_bytes = table_bytes(table);
+    let before = table.clone();
     edit(table)?;
     let own = table.iter().filter(|(prefix, _)| prefix.starts_with(&grant.prefix));
     let [own_bytes, bytes] =
         [&own.map(|(prefix, rules)| (prefix.clone(), rules.clone())).collect(), &*table].map(table_bytes);
     let has_share = bytes <= MAX_TABLE_BYTES / 4 * 3 && grant.has_share(own_bytes, bytes, MAX_TABLE_BYTES);
-    let fits = has_share || bytes <= before_bytes || grant.require(Role::Admin).is_ok();
+    let has_grown = || bytes > table_bytes(&before) && named_bytes(table) > named_bytes(&before);
+    let fits = has_share || !has_grown() || grant.require(Role::Admin).is_ok();
     fits.then_some(()).ok_or(AccessError::Invalid(
         "this key's rules would leave too little of the cluster's 2 MiB for others; remove some, or use an admin key",
     ))
+}
+
+/// Without the lifecycles' times and flags, so that an owner can always lengthen an expiry, or turn it off.
+fn named_bytes(table: &Table) -> usize {
+    let mut table = table.clone();
+    for rule in table.values_mut().filter_map(|rules| rules.bucket.as_mut()).flat_map(|bucket| &mut bucket.lifecycle) {
+        let oncekv_types::Lifecycle { id, prefix, .. } = std::mem::take(rule);
+        *rule = oncekv_types::Lifecycle { id, prefix, ..Default::default() };
+    }
+    table_bytes(&table)
 }
 
 /// The source of each, by its prefix.

@@ -461,6 +461,7 @@ impl Transport {
         };
         let led_before = call.key.as_deref().and_then(|key| self.routes().leader(key));
         let watch = async || {
+            let was_held_up = began.elapsed() >= crate::watch::GRACE;
             let size = call.body.size().unwrap_or(u64::MAX);
             // Leaders change in the ordinary course of a long upload.
             let follows_leader = call.repeatable && size <= MAX_VALUE_BYTES as u64;
@@ -468,7 +469,9 @@ impl Transport {
             // An upload may only be slow, so it is given up only for another attempt.
             let may_leave = |()| is_unanswered(()) && (size == 0 || began.elapsed() < self.timeout);
             let leaves_freely = || (follows_leader && may_leave(())) || !is_connected.load(Relaxed);
-            let is_transfer = || is_answering.load(Relaxed) || (size > SMALL_BYTES && is_connected.load(Relaxed));
+            // Another node can answer anew at little cost. Only a call that has been held up before may be on a slow link.
+            let is_download = || was_held_up && is_answering.load(Relaxed);
+            let is_transfer = || is_download() || (size > SMALL_BYTES && is_connected.load(Relaxed));
             let moved_bytes = || is_transfer().then(|| progress.bytes());
             tokio::select! {
                 biased;

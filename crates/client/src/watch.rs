@@ -32,7 +32,7 @@ use tokio::time::{sleep, timeout};
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A node is given this long after the other's answer, and [`SLOWER_BY`] times as long as that took.
-const GRACE: Duration = Duration::from_millis(400);
+pub const GRACE: Duration = Duration::from_millis(400);
 const SLOWER_BY: u32 = 4;
 const PROBE_TIME: Duration = Duration::from_secs(5);
 /// What a transfer may add to the time of a probe on the same link.

@@ -531,3 +531,34 @@ async fn a_client_whose_endpoint_leads_to_the_other_site_says_what_to_do() {
     let error = client.put("k", "").await.unwrap_err().to_string();
     assert!(error.contains("make a new client"), "{error}");
 }
+
+#[tokio::test]
+async fn a_get_leaves_a_node_that_falls_silent_amid_its_answer_in_time() {
+    let ((silent, silent_url), (sound, sound_url)) = (socket().await, socket().await);
+    let routes = json!({ "routes": [{ "start": "", "leader": silent_url, "replicas": [silent_url, sound_url] }] });
+    let head = || {
+        let head = Response::builder().header("content-length", 5).header("etag", "v1").header("content-type", "a/b");
+        head.header("last-modified", "Thu, 01 Jan 1970 00:00:00 GMT")
+    };
+    serve(sound, routes, move |_| std::future::ready(named(head().body("whole".into()).unwrap())));
+    let begun = Arc::new(AtomicUsize::new(0));
+    let count = begun.clone();
+    gate().listen(silent, None, move |request: Request<Upload>| {
+        let count = count.clone();
+        async move {
+            if count.load(Relaxed) > 0 {
+                return std::future::pending().await;
+            }
+            if !request.uri().path().starts_with("/v1/kv/") {
+                return named(Response::new(StreamBody::new(stream::empty().boxed())));
+            }
+            count.fetch_add(1, Relaxed);
+            let start = stream::iter([Ok::<_, io::Error>(Frame::data(Bytes::from("wh")))]);
+            named(head().body(StreamBody::new(start.chain(stream::pending()).boxed())).unwrap())
+        }
+    });
+    let client = Client::builder(&sound_url).deadline(Duration::from_secs(4)).build().unwrap();
+    client.load_routes("").await.unwrap();
+    assert!(client.get("k").await.unwrap().is_some());
+    assert_eq!(begun.load(Relaxed), 1);
+}

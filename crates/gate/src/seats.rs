@@ -22,7 +22,9 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A quarter of the connections may be busy, or this many.
 const LEAST_BUSY: usize = 4096;
-/// So many of those may have a long head, beside the connections that keep their buffers.
+/// A shared connection keeps so many, however slowly its client reads.
+const FEW_CALLS: usize = 16;
+/// So many busy ones may have a long head, beside the connections that keep their buffers.
 const LONG_HEADS: usize = 256;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -121,9 +123,9 @@ impl Seats {
     }
 
     /// How many of its `held` seats a connection must give up, to have no more than are free. It does so only with answers
-    /// that its client doesn't read. So it takes thousands of such connections to use them all up.
+    /// that its client doesn't read. So it takes hundreds of such connections to use them all up.
     pub fn excess(&self, held: usize) -> usize {
-        held.saturating_sub(self.busy.available_permits()).div_ceil(2)
+        held.saturating_sub(self.busy.available_permits().max(FEW_CALLS)).div_ceil(2)
     }
 
     /// The wait is ours, so the connection does not count as idle meanwhile.
@@ -176,4 +178,11 @@ impl Seats {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics under this lock")
     }
+}
+
+#[test]
+fn a_connection_with_a_few_calls_loses_none_to_a_crowd() {
+    let seats = Seats::new(100);
+    let _crowd = seats.busy.try_acquire_many(LEAST_BUSY as u32).unwrap();
+    assert_eq!([1, FEW_CALLS, FEW_CALLS + 10].map(|held| seats.excess(held)), [0, 0, 5]);
 }

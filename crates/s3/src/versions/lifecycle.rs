@@ -64,7 +64,7 @@ impl Call<'_> {
 
     async fn set_lifecycle(&self, bucket: &str, lifecycle: Vec<Lifecycle>) -> S3Result {
         let set = |rules: &mut BucketRules| rules.lifecycle = lifecycle.clone();
-        self.change_rules(Role::Owner, bucket, format!("{lifecycle:?}"), true, set).await
+        self.change_rules(Role::Owner, bucket, format!("{lifecycle:?}"), !lifecycle.is_empty(), set).await
     }
 }
 

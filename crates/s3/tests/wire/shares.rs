@@ -55,3 +55,28 @@ async fn a_tenant_learns_no_name_of_another_s_bucket_from_its_host() {
         assert!(outcome.starts_with(status), "{host}: {outcome}");
     }
 }
+
+#[tokio::test]
+async fn an_owner_past_its_share_can_still_lengthen_an_expiry_or_turn_it_off() {
+    let server = Server::start(Some(Credentials::generate()), None).await;
+    let (ada, bob) = (owner(&server, "ada-").await, owner(&server, "bob-").await);
+    let set = async |key, bucket: &str, status, days| {
+        let rule = |number| {
+            let filter = format!("<ID>{number}</ID><Filter><Prefix>{number:0900}</Prefix></Filter>");
+            format!("<Rule><Status>{status}</Status>{filter}<Expiration><Days>{days}</Days></Expiration></Rule>")
+        };
+        let rules =
+            format!("<LifecycleConfiguration>{}</LifecycleConfiguration>", String::from_iter((0..200).map(rule)));
+        server.request("PUT", &format!("/{bucket}")).signed_by(key).send().await;
+        server.request("PUT", &format!("/{bucket}?lifecycle=")).signed_by(key).body(&*rules).send().await.outcome()
+    };
+    for bucket in ["ada-0", "ada-1", "ada-2", "ada-3"] {
+        assert_eq!(set(&ada, bucket, "Enabled", 30).await, "200");
+    }
+    for bucket in ["bob-0", "bob-1"] {
+        assert_eq!(set(&bob, bucket, "Enabled", 30).await, "200");
+    }
+    assert_ne!(set(&ada, "ada-4", "Enabled", 30).await, "200");
+    assert_eq!([set(&ada, "ada-0", "Enabled", 365).await, set(&ada, "ada-1", "Disabled", 30).await], ["200"; 2]);
+    assert_eq!(server.request("DELETE", "/ada-4?lifecycle=").signed_by(&ada).send().await.outcome(), "204");
+}
