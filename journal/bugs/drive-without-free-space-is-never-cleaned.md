@@ -14,3 +14,6 @@ And a copy could take away the file that the flash was refilling. Each time the 
 A refill whenever a file's worth wasn't free raised the bytes written by even overwrites from 131% to 139%. Now what waits decides. Punching holes would need no other file, but [ages a drive badly](../drives.md#freeing-dead-space).
 
 **Test.** `a_drive_with_no_free_space_frees_some_and_comes_within_a_lowered_capacity`.
+
+**Left.** In 1 of 12 runs with values of up to 9 MiB, a drive whose capacity had been lowered stayed at 269 of 270 MiB, of which 60% was live, and puts got 507. It did not repeat, and has no test.
+By reading, a blob that is larger than any file's holes seals one file after another.
