@@ -61,8 +61,7 @@ impl Builder {
         Self { ca_pem: Some(pem.into()), ..self }
     }
 
-    /// No new attempt at a request begins after this long, not counting the first four long ones at a put of over 16 MiB.
-    /// The default is 30 s; zero means one attempt. An
+    /// No new attempt at a request begins after this long. The default is 30 s; zero means one attempt. An
     /// attempt itself ends only for silence, however long its value takes. The first four long attempts to send a value of
     /// over 16 MiB don't count.
     pub fn timeout(self, timeout: Duration) -> Self {
