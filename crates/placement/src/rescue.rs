@@ -87,6 +87,8 @@ pub struct Plan {
     pub with_strays: Vec<NodeId>,
     /// Whether all nodes are known to hold access keys and policies once the system range is recovered. Release 0.7.0 doesn't.
     pub holds_access: bool,
+    /// Whether all survivors keep the pieces of a large stray until it has a name. That takes format 8.
+    pub keeps_pieces: bool,
 }
 
 /// `ask` sends requests at the same time, and gives their answers in order.
@@ -153,6 +155,7 @@ pub async fn plan<E: From<String>>(
     let with_strays =
         survivors.iter().copied().filter(|&node| found.iter().any(|it| shows_that_it_can(it, node))).collect();
     let holds_access = found.iter().any(|it| it.state.format >= Some(Format::EIGHTH));
+    let keeps_pieces = found.iter().all(|it| it.state.format >= Some(Format::EIGHTH));
     Ok(Plan {
         holds_access,
         rescues,
@@ -163,6 +166,7 @@ pub async fn plan<E: From<String>>(
         with_away_drives,
         with_lost_drives,
         with_strays,
+        keeps_pieces,
     })
 }
 

@@ -62,7 +62,8 @@ pub async fn settle_all(carrier: &mut impl Carrier, nodes: &[NodeId]) -> Result<
     }
 }
 
-/// Call it after each range. Before format 8, the pieces of a large value are collected within seconds, once all its names are found to lack it.
+/// Before format 8, call it after each range. The pieces of a large value are then collected within seconds, once all its names
+/// are found to lack it.
 pub async fn settle_large(carrier: &mut impl Carrier, nodes: &[NodeId]) -> Result<(), String> {
     let (held, _) = list(carrier, nodes, true).await?;
     settle(carrier, held).await

@@ -77,6 +77,8 @@ struct Plan {
     with_strays: Vec<NodeId>,
     #[serde(skip)]
     holds_access: bool,
+    #[serde(skip)]
+    keeps_pieces: bool,
     /// It is no part of the code, since a survivor may yet learn that some have committed.
     #[serde(skip)]
     unapplied: Vec<Unapplied>,
@@ -147,8 +149,10 @@ impl Options {
                 warn(format_args!("The log of {} names {} like these", step.node, counted(more, "more key")));
                 *more_in_logs.entry(&step.node).or_default() += more;
             }
-            // Whatever fails here is tried again below.
-            _ = strays::settle_large(&mut carrier, &plan.with_strays).await;
+            if !plan.keeps_pieces {
+                // Whatever fails here is tried again below.
+                _ = strays::settle_large(&mut carrier, &plan.with_strays).await;
+            }
         }
         let unsettled = strays::settle_all(&mut carrier, &plan.with_strays).await;
         let moved = carrier.moved;
@@ -211,7 +215,16 @@ impl Plan {
                 lost.join(", ")
             );
         }
-        let rescue::Plan { unreachable, partial, with_lost_drives, rescues, with_strays, holds_access, .. } = plan;
+        let rescue::Plan {
+            unreachable,
+            partial,
+            with_lost_drives,
+            rescues,
+            with_strays,
+            holds_access,
+            keeps_pieces,
+            ..
+        } = plan;
         if with_strays.is_empty() {
             ensure_none_hidden(cluster, &unreachable).await?;
         }
@@ -226,6 +239,7 @@ impl Plan {
             nameless_values,
             with_strays,
             holds_access,
+            keeps_pieces,
             steps,
             unapplied,
         };
