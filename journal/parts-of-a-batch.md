@@ -15,8 +15,9 @@ After a kill and the loss of the other replicas, neither was left. `recover` the
 Each range answers a prepare with its stamp. The commit has the greatest, and each resolution the greater of that and the home's. The record of a move and the note of a batch take it from their entry, as `had_by`.
 A complete replica that has reached that stamp has had its part, or still has its intent. It reaches the stamp with its next entry, which as a rule is the batch's own. If clocks differ by more than a sync takes, it may not, and that errs towards keeping the value.
 
-`recover` raises a range's stamps past all that it has lost. So the range keeps `KeptMoves`: how far the kept copy had got, short of its oldest open intent, whose decision may be gone. It has none if copies were merged, or a value was given up.
+`recover` raises a range's stamps past all that it has lost. So the range keeps `KeptMoves`: how far the kept copy was known to have committed, short of its oldest open intent, whose decision may be gone. It has none if copies were merged, or a value was given up.
 
-A wrong guess was that the values could simply be released as the range is forced. But the old name's range may apply the move only when it is forced in turn.
+A wrong guess was that any entry in the kept copy's log would do. [A deposed leader's last ones](bugs/deposed-survivor-drops-a-moved-value.md) have late stamps, though it lacks the batch.
+Another was that the values could simply be released as the range is forced. But the old name's range may apply the move only when it is forced in turn.
 
 A resolution that follows a ruling has no stamp, nor has any entry of format 7. There the set in memory still serves.

@@ -30,7 +30,7 @@ pub use catch_up::CatchUp;
 pub use contest::decide_contest;
 pub use fill::Fills;
 pub use force::{Forcing, list_remaining_rows, list_remains};
-pub use moved_away::list_moves_into;
+pub use moved_away::{list_moves_into, retain_orphans};
 pub use open_batches::{list_ended_batches, list_open_batches};
 pub use preview::{fill_gaps_in_routes, replica_states};
 pub use rejoin::{ask_about_leaderless_forever, awaited, awaited_keepers, later_routes, notice_pause, rejoin_forever};

@@ -150,7 +150,8 @@ pub(super) async fn gather(repair: &ValueRepair, lost: &Span, nodes: Vec<NodeId>
     Ok(found.into_values().collect())
 }
 
-/// For the node that forces the moves' new range. It may catch up on an old name's only after `recover` has asked for its strays.
+/// As far as there is room. The node that forces the moves' new range may catch up on an old name's only after `recover` has asked
+/// for its strays.
 pub(super) async fn retain_missed(cx: &Cx, moves: &[Move]) -> Served<()> {
     for page in moves.chunks(cx.env(|env| env.settings.step_keys)) {
         cx.warm(Vec::from_iter(page.iter().flat_map(|moved| [&moved.from, &moved.to.key]))).await?;
@@ -162,6 +163,27 @@ pub(super) async fn retain_missed(cx: &Cx, moves: &[Move]) -> Served<()> {
                 cx.with(|replicas, env| retained::add(replicas, env, moved))?;
             }
         }
+    }
+    Ok(())
+}
+
+/// For keys of a range that this node has left, before they are dropped. It may have missed their moves into ranges that it still has.
+/// The `voter` must have applied its removal.
+pub async fn retain_orphans(cx: &Cx, span: &Span, voter: NodeId) -> Served<()> {
+    let mut from = Some(Bytes::new());
+    while let Some(start) = from {
+        let op = Op::ListRemainingRows { span: span.clone(), from: start, kind: RowKind::Move.named() };
+        let Reply::Rows { rows, next } = cx.ask(voter, op).await? else { return Err(Fail::Lost) };
+        let mut moves =
+            rows.iter().map(|(_, row)| row.read().map_err(|_| Fail::Lost)).collect::<Served<Vec<Move>>>()?;
+        // After a recovery, a new name that has been deleted since would pass for a lost one.
+        cx.with(|replicas, env| {
+            moves.retain(|Move { to, .. }| {
+                replicas.owner(&to.key).is_some() && !retained::is_recovered_since(env, &Span::only(&to.key), to.began)
+            })
+        });
+        retain_missed(cx, &moves).await?;
+        from = next;
     }
     Ok(())
 }

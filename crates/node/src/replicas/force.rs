@@ -61,6 +61,9 @@ pub fn refound(
     // Before the rest of the log is applied. The others may have gone on under another leader, while this one logged that.
     let last_entry = |it: &Descriptor| replicas.get(it.id)?.stamps.blind.as_ref().map(BlindSpans::last_entry_unix_ms);
     let known_unix_ms = replicas.owners_within(&lost.span).map(last_entry).min().flatten();
+    // Likewise, only a committed entry's stamp shows that the copy has all batches before it.
+    let last_stamp = |it: &Descriptor| Some(replicas.get(it.id)?.stamps.last);
+    let committed = replicas.owners_within(&lost.span).map(last_stamp).min().flatten().unwrap_or_default();
     let is_merged = !has_complete_copy(replicas, &lost.span);
     if is_merged {
         remains.absences.drop_ended(env.store.writable(replicas.custody), &lost.span, &mut remains.stopgaps)?;
@@ -88,9 +91,9 @@ pub fn refound(
         }
         remains.name_outdated(env.store.view(), &lost.span)?;
     }
-    remains.name_missed_moves(replicas, env.store.view())?;
-    remains.name_torn_batches(replicas, env.store.view(), &lost.span)?;
-    let kept_moves = kept_moves(replicas, env, &lost.span)?.filter(|_| !is_merged);
+    remains.name_missed_moves(replicas, env.store.view(), committed)?;
+    remains.name_torn_batches(replicas, env.store.view(), &lost.span, committed)?;
+    let kept_moves = kept_moves(replicas, env, &lost.span, committed)?.filter(|_| !is_merged);
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
         generation = generation.max(other.generation);
@@ -144,12 +147,11 @@ pub fn refound(
 }
 
 /// For the copy that is kept, once it has applied its log. An intent may yet end as if its batch had failed, since its decision may be gone.
-fn kept_moves(replicas: &Replicas, env: &Env, span: &Span) -> Result<Option<KeptMoves>> {
+fn kept_moves(replicas: &Replicas, env: &Env, span: &Span, committed: Stamp) -> Result<Option<KeptMoves>> {
     let own = replicas.owner(&span.start).filter(|own| own.is_complete() && own.range().span.covers(span));
     let Some(own) = own.filter(|_| env.formats.active() >= Format::EIGHTH) else { return Ok(None) };
     let recoveries = env.lasting_routes.recovered_within(span).chain([own.range()]);
-    let (began_after, mut had_by) =
-        (recoveries.filter_map(|it| it.recovered_at).max().unwrap_or_default(), own.stamps.last);
+    let (began_after, mut had_by) = (recoveries.filter_map(|it| it.recovered_at).max().unwrap_or_default(), committed);
     for row in intents::within(env.store.view(), span) {
         if let intents::Aim::Take(taking) = row?.1.aim {
             had_by = had_by.min(Stamp(taking.stamped.stamp.0.saturating_sub(1)));

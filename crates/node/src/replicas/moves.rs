@@ -64,8 +64,13 @@ pub(super) fn had_by(replicas: &Replicas, Move { from, stamp, to, .. }: &Move) -
 }
 
 /// Whether the move's new name here seems to have had the value, or is about to take it. Clocks can mislead it, so it only
-/// chooses which keys a forced recovery names.
-pub fn has_arrived(replicas: &Replicas, view: &View, moved @ Move { stamp, to, .. }: &Move) -> Result<bool> {
+/// chooses which keys a forced recovery names. No stamp after `committed` proves the move.
+pub fn has_arrived(
+    replicas: &Replicas,
+    view: &View,
+    moved @ Move { stamp, to, .. }: &Move,
+    committed: Stamp,
+) -> Result<bool> {
     let own = view.item(&to.key)?.map(|own| own.item);
     if own.as_ref().is_some_and(|own| own.version == to.version) {
         return Ok(true);
@@ -73,7 +78,7 @@ pub fn has_arrived(replicas: &Replicas, view: &View, moved @ Move { stamp, to, .
     if let Some(owner) = replicas.owner(&to.key) {
         // A forced recovery raises the stamps past all that it has lost.
         let well_after = Stamp::at(ClusterTime(stamp.reached_at().0 + CLOCKS_DIFFER_MS));
-        let is_past = owner.stamps().last >= had_by(replicas, moved).unwrap_or(well_after)
+        let is_past = committed >= had_by(replicas, moved).unwrap_or(well_after)
             && owner.range().recovered_at.is_none_or(|at| at < *stamp);
         if is_past || intents::get(view, owner, &to.key)?.is_some_and(|intent| intent.takes(to.version)) {
             return Ok(true);

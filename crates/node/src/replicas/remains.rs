@@ -383,10 +383,10 @@ impl Remains {
     }
 
     /// Names the new keys of the moves that the range has missed. Call it while the range's replica is still here.
-    pub(super) fn name_missed_moves(&mut self, replicas: &Replicas, view: &View) -> Result<()> {
+    pub(super) fn name_missed_moves(&mut self, replicas: &Replicas, view: &View, committed: Stamp) -> Result<()> {
         for moved in std::mem::take(&mut self.moves) {
             let is_deleted = self.absences.deletes.get(&moved.to.key) >= Some(&moved.stamp);
-            if !is_deleted && !moves::has_arrived(replicas, view, &moved)? {
+            if !is_deleted && !moves::has_arrived(replicas, view, &moved, committed)? {
                 let setback = if view.item(&moved.to.key)?.is_some() { Setback::Older } else { Setback::Removed };
                 self.note(moved.to.key, setback);
             }
@@ -394,13 +394,19 @@ impl Remains {
         Ok(())
     }
 
-    /// Call it once the kept copy has applied its log.
-    pub(super) fn name_torn_batches(&mut self, replicas: &Replicas, view: &View, span: &Span) -> Result<()> {
+    /// Call it once the kept copy has applied its log. No stamp after `committed` proves a batch.
+    pub(super) fn name_torn_batches(
+        &mut self,
+        replicas: &Replicas,
+        view: &View,
+        span: &Span,
+        committed: Stamp,
+    ) -> Result<()> {
         let open = super::intents::within(view, span).map(|row| row.map(|(_, intent)| intent));
         let open = open.collect::<Result<Vec<_>>>()?;
         let open = BTreeSet::from_iter(open.iter().filter(|it| it.aim.changes()).map(|it| it.holder.batch));
         for note in std::mem::take(&mut self.ended) {
-            let last = replicas.owner(&note.other).map(|own| own.stamps.last);
+            let last = replicas.owner(&note.other).map(|_| committed);
             if open.contains(&note.batch) || note.had_by.is_none() || note.had_by > last {
                 // Any other setback says more.
                 for key in [note.own, note.other] {

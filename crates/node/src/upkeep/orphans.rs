@@ -4,18 +4,18 @@
 //!
 //! A range may have removed this node while it was away, and its other copy of a value may be damaged. So the keys go
 //! only once two of its voters have confirmed that they lack no value. One of those may be wrong, but not both. A voter
-//! that does lack one borrows it from here.
+//! that does lack one borrows it from here. A value that has been moved to a range of this node's is retained first.
 
 use crate::{
     cx::Cx,
     env::Env,
-    recovery::ValueRepair,
+    recovery::{ValueRepair, retain_orphans},
     replicas::{Replicas, disowned, rows, spares},
     task::{Served, Shared, survive},
 };
 use futures_util::future::join_all;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Descriptor, Key, Span, Stamp};
+use oncekv_types::{Descriptor, Key, NodeId, Span, Stamp};
 use oncekv_wire::{Op, Reply};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -56,10 +56,13 @@ impl Orphans {
         let mut from = Key::default();
         while from < Key::END {
             match self.cx.with(|replicas, env| self.next(replicas, env, &mut from))? {
-                Some((span, range)) if self.are_values_confirmed(&span, &range).await? => {
-                    self.drop_span(&span, &range).await?
-                }
-                Some(_) => self.suspect(),
+                Some((span, range)) => match self.confirm_values(&span, &range).await? {
+                    Some(voter) => {
+                        retain_orphans(&self.cx, &span, voter).await?;
+                        self.drop_span(&span, &range).await?
+                    }
+                    None => self.suspect(),
+                },
                 None => self.cx.tick().await,
             }
         }
@@ -83,7 +86,7 @@ impl Orphans {
             }
         });
         for (range, versions) in ranges.into_values() {
-            if self.are_values_confirmed(&range.span, &range).await? {
+            if self.confirm_values(&range.span, &range).await?.is_some() {
                 self.cx.with(|replicas, env| spares::reuse_or_discard(replicas, env, &versions))?;
             }
         }
@@ -113,20 +116,25 @@ impl Orphans {
         Ok(None)
     }
 
-    async fn are_values_confirmed(&self, span: &Span, range: &Descriptor) -> Served<bool> {
+    /// Returns one of the voters that have confirmed, if the values here are needless.
+    async fn confirm_values(&self, span: &Span, range: &Descriptor) -> Served<Option<NodeId>> {
         let (op, deadline) =
             (Op::ConfirmValues { span: span.clone(), generation: range.generation }, self.cx.now() + EVERY);
-        let (mut missing, mut lacking) = (range.voters().count().min(2), BTreeSet::new());
-        for reply in join_all(range.voters().map(|voter| self.cx.call(voter, op.clone(), deadline))).await {
+        let (mut confirmed, mut lacking) = (Vec::new(), BTreeSet::new());
+        let replies = join_all(range.voters().map(|voter| self.cx.call(voter, op.clone(), deadline))).await;
+        for (voter, reply) in range.voters().zip(replies) {
             let reply = survive(reply)?;
-            missing = missing.saturating_sub(reply.is_some().into());
+            confirmed.extend(reply.is_some().then_some(voter));
             if let Some(Reply::Lacking(names)) = reply {
                 lacking.extend(names);
             }
         }
         let is_lacking = |(_, key, version): &_| span.contains(key) && lacking.contains(version);
         let has_spare = self.cx.env(|env| spares::list(&env.store).iter().any(is_lacking));
-        Ok(missing == 0 && !has_spare && !self.repair.old_keys.has_any(&self.cx, span, lacking).await?)
+        let are_needless = confirmed.len() >= range.voters().count().min(2)
+            && !has_spare
+            && !self.repair.old_keys.has_any(&self.cx, span, lacking).await?;
+        Ok(confirmed.pop().filter(|_| are_needless))
     }
 
     async fn drop_span(&self, span: &Span, range: &Descriptor) -> Served<()> {

@@ -5,11 +5,11 @@
 use super::{applied, batch, key};
 use crate::{
     members,
-    reshaping::{carries, range_of},
+    reshaping::{carries, order, range_of},
     tell, version,
 };
 use oncekv_replication::Command;
-use oncekv_service::{Request, Response};
+use oncekv_service::{Order, Request, Response};
 use oncekv_sim::{Cluster, Dice, Shape, ms, secs};
 use oncekv_types::{Action, Change, Condition, Fingerprint, Keep, Key, Operation, Patch, Source, Value, Write};
 use oncekv_wire::{Message, Op, RowKind};
@@ -207,6 +207,47 @@ fn move_beside_a_fast_clock(lead_ms: u64, last: &str) {
         assert_eq!(lose(cluster, [ahead, other]), [key(&from), key("front-z")].into());
         assert_eq!(value_of(cluster, if last == "front-z" { &from } else { "front-z" }), value);
     });
+}
+
+/// The check that only it has logged, as a preview asks for, has a later stamp than the move and the batch, which the others have committed.
+#[test]
+fn a_moved_value_gets_its_new_name_though_the_survivor_has_logged_an_entry_as_a_deposed_leader() {
+    for restarts in [false, true] {
+        tell_on_ranges(3, true, |cluster| {
+            let [deposed, one, other] = members(cluster, "front-z");
+            let (range, value) = (range_of(cluster, "front-z").id, value_of(cluster, &name(0)));
+            cluster.script.censor = Some(Box::new(move |sender, receiver, _| sender == deposed || receiver == deposed));
+            cluster.sleep(secs(6));
+            applied(cluster.call(one, move_request(&name(0), "front-z")));
+            let puts = ["front-0", "front-y"].map(|name| super::put(cluster, name, 100));
+            applied(cluster.call(one, batch(puts.into())));
+            cluster.sleep(secs(2));
+            let last_entry = |cluster: &mut Cluster| {
+                let request = Request::Replicas { node: cluster.id(deposed) };
+                let Ok(Response::Replicas(states)) = cluster.call(deposed, request) else { panic!("no replicas") };
+                states.iter().find(|it| it.range.id == range).expect("it has that").last
+            };
+            let before = last_entry(cluster);
+            cluster.call(deposed, Request::StartCheck(oncekv_types::Span::only(&key("front-z")))).unwrap_err();
+            assert!(last_entry(cluster) > before, "it has logged nothing");
+            // It catches up on all other ranges.
+            cluster.script.censor = Some(Box::new(move |sender, receiver, message| match message {
+                Message::Group(it) => it.range == range && receiver == deposed,
+                Message::Call { op: Op::OpenSource { range: copied, .. }, .. } => sender == deposed && *copied == range,
+                _ => false,
+            }));
+            cluster.sleep(secs(5));
+            assert_eq!(cluster.retained(deposed), 1);
+            [one, other].into_iter().for_each(|node| cluster.kill(node));
+            if restarts {
+                cluster.kill(deposed);
+                cluster.start(deposed);
+            }
+            let named = lose(cluster, [one, other]);
+            assert_eq!([value_of(cluster, &name(0)), value_of(cluster, "front-z")], [None, value]);
+            assert_eq!(named, [&name(0), "front-z", "front-0", "front-y"].map(key).into());
+        });
+    }
 }
 
 /// The home has erased its decision, so the survivor's intent ends as if the move had failed.
@@ -755,6 +796,34 @@ fn a_moved_value_gets_its_new_name_though_the_survivor_has_yet_to_catch_up_on_it
             assert_eq!([&from, &to].map(|name| value_of(cluster, name)), [None, value]);
         },
     );
+}
+
+#[test]
+fn a_moved_value_gets_its_new_name_though_the_survivor_was_replaced_in_its_old_one_s_range() {
+    let suspend_soon = |shape: &mut Shape| shape.settings.suspend_after = secs(2);
+    tell_with(6, false, suspend_soon, |cluster| {
+        let (from, doomed, [survivor, lost @ ..]) = in_two_ranges(cluster, true, false).expect("some ranges lie so");
+        let (to, value, keepers) = (format!("{doomed}-new"), value_of(cluster, &from), members(cluster, &from));
+        // No script reaches the orders that placement gives its own node.
+        let coordinator = crate::members_of(cluster, &Key::default())[0];
+        let leader = keepers.into_iter().find(|it| ![survivor, coordinator].contains(it)).expect("there are three");
+        crate::elect(cluster, &format!("{from}-other"), leader);
+        let outsider = cluster.nodes().find(|it| !keepers.contains(it) && !lost.contains(it)).expect("there are six");
+        cluster.kill(survivor);
+        cluster.sleep(secs(6));
+        rename(cluster, &from, &to);
+        let (range, leaver) = (range_of(cluster, &from), cluster.id(survivor));
+        let (add, remove) = (Some((cluster.id(outsider), Default::default())), Some(leaver));
+        let replace = Order::Move { range: range.id, generation: range.generation, add, remove };
+        order(cluster, replace, |cluster| range_of(cluster, &from).member(leaver).is_none());
+        cluster.sleep(secs(5));
+        lost.into_iter().for_each(|node| cluster.kill(node));
+        cluster.start(survivor);
+        cluster.sleep(secs(1));
+        cluster.vouch(&lost);
+        lose(cluster, lost);
+        assert_eq!([&from, &to].map(|name| value_of(cluster, name)), [None, value]);
+    });
 }
 
 /// A page has five records. One old name has more, and the one that counts is its last.
