@@ -13,9 +13,9 @@ use futures_util::{
     future::{BoxFuture, Shared},
 };
 use oncekv_gate::Upload;
-use oncekv_large::Audit;
+use oncekv_large::{Audit, Purged};
 use oncekv_service::Service;
-use oncekv_types::PurgeProgress;
+use oncekv_types::{MoveTargets, PurgeProgress};
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex},
@@ -34,12 +34,14 @@ pub type SweepParts = Box<dyn Fn(Option<String>) -> BoxFuture<'static, Result<()
 struct Asked {
     purge: u64,
     prefix: Option<String>,
+    /// In place of a prefix. Release 0.7.0 ignores it, and so collects for all keys.
+    old_names: Option<MoveTargets>,
 }
 
 #[derive(serde::Deserialize)]
 #[serde(untagged)]
 enum Body {
-    /// The number of a purge of all keys. Release 0.4.0 knows only this.
+    /// The number of a purge of all keys, as the command of release 0.7.0 sends it.
     All(u64),
     Some(Asked),
 }
@@ -55,12 +57,13 @@ impl Collections {
         Self { sweep_parts, runs: Mutex::default() }
     }
 
-    fn find_or_begin(&self, Asked { purge, prefix }: Asked, api: &Api) -> Collection {
+    fn find_or_begin(&self, Asked { purge, prefix, old_names }: Asked, api: &Api) -> Collection {
         let mut runs = self.runs.lock().expect("no holder panics");
         if let Some((_, run)) = runs.iter().find(|(other, _)| *other == purge) {
             return run.clone();
         }
-        let run = collect((self.sweep_parts)(prefix.clone()), api.service.clone(), prefix).boxed().shared();
+        let purged = prefix.clone().map(Purged::Prefix).or(old_names.map(Purged::OldNames)).unwrap_or(Purged::All);
+        let run = collect((self.sweep_parts)(prefix), api.service.clone(), purged).boxed().shared();
         tokio::spawn(run.clone());
         runs.truncate(KEPT - 1);
         runs.push_front((purge, run.clone()));
@@ -71,12 +74,12 @@ impl Collections {
 async fn collect(
     sweep: impl Future<Output = Result<(), String>>,
     service: Arc<dyn Service>,
-    prefix: Option<String>,
+    purged: Purged,
 ) -> PurgeProgress {
     if let Err(reason) = sweep.await {
         return PurgeProgress::Failed(reason);
     }
-    match oncekv_large::collect_under(service, &prefix.unwrap_or_default()).await {
+    match oncekv_large::collect_of(service, purged).await {
         Ok(()) => PurgeProgress::Finished,
         Err(error) => PurgeProgress::Failed(error.to_string()),
     }
@@ -90,7 +93,7 @@ impl Api {
 
     pub(crate) async fn collect_pieces(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         let asked = match self.read_json(call, upload).await? {
-            Body::All(purge) => Asked { purge, prefix: None },
+            Body::All(purge) => Asked { purge, prefix: None, old_names: None },
             Body::Some(asked) => asked,
         };
         let run = self.collections.find_or_begin(asked, self);

@@ -50,7 +50,7 @@ pub use collect::start_collecting;
 pub use holders::{MAX_HOLDERS, ShareError, Sharing};
 pub use keep_alive::KeepAlive;
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, checksum_in, is_large, is_reserved, size_bytes};
-pub use purge::{collect_now, collect_under};
+pub use purge::{Purged, collect_now, collect_of};
 pub use read::Content;
 pub use rounds::{Rounds, Wait};
 pub use scans::{PageKeepAlive, ScanKeepAlives};

@@ -11,7 +11,7 @@ use crate::{
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_service::Service;
-use oncekv_types::{Error, Item, ScanEntry, Span, Version};
+use oncekv_types::{Error, Item, Key, MoveTargets, ScanEntry, Span, Version};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
@@ -24,15 +24,34 @@ struct Doubt {
     keeper: Option<Version>,
 }
 
-/// Walks every range, from this node. It may be repeated after an error.
-pub async fn collect_now(service: Arc<dyn Service>) -> Result<(), Error> {
-    collect_under(service, "").await
+/// The keys whose dead values are to go.
+pub enum Purged {
+    All,
+    Prefix(String),
+    /// Those that values had before they were moved into a prefix. The bundles of their earlier drafts name no other key.
+    OldNames(MoveTargets),
 }
 
-/// The same, but it passes over the bundles that no key with this prefix can have had.
-pub async fn collect_under(service: Arc<dyn Service>, prefix: &str) -> Result<(), Error> {
+impl Purged {
+    fn covers(&self, key: &Key) -> bool {
+        match self {
+            Self::All => true,
+            // `ada/` covers the key `ada` too.
+            Self::Prefix(prefix) => format!("{}/", key.name()).starts_with(prefix),
+            Self::OldNames(names) => names.contains(key),
+        }
+    }
+}
+
+/// Walks every range, from this node. It may be repeated after an error.
+pub async fn collect_now(service: Arc<dyn Service>) -> Result<(), Error> {
+    collect_of(service, Purged::All).await
+}
+
+/// The same, but it passes over the bundles that none of these keys can have had.
+pub async fn collect_of(service: Arc<dyn Service>, purged: Purged) -> Result<(), Error> {
     let store = &Store::new(service);
-    let doubts = store.collect_within(layout::all_bundles(), prefix).await?;
+    let doubts = store.collect_within(layout::all_bundles(), &purged).await?;
     if doubts.is_empty() {
         return Ok(());
     }
@@ -44,7 +63,7 @@ pub async fn collect_under(service: Arc<dyn Service>, prefix: &str) -> Result<()
 
 impl Store {
     /// Collects what is settled, and returns what has to be looked at again.
-    async fn collect_within(&self, all: Span, prefix: &str) -> Result<BTreeMap<BundleId, Doubt>, Error> {
+    async fn collect_within(&self, all: Span, purged: &Purged) -> Result<BTreeMap<BundleId, Doubt>, Error> {
         let (mut doubts, unnamed) = (BTreeMap::new(), Mutex::default());
         for span in self.by_range(all).await? {
             let mut rest = Some(span);
@@ -57,7 +76,7 @@ impl Store {
                         .into_iter()
                         .for_each(|(bundle, run)| met.entry(bundle).or_default().extend(run));
                 }
-                let visits = stream::iter(met).map(|(bundle, runs)| self.collect(bundle, runs, prefix, &unnamed));
+                let visits = stream::iter(met).map(|(bundle, runs)| self.collect(bundle, runs, purged, &unnamed));
                 let found: Vec<_> = visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await?;
                 doubts.extend(found.into_iter().flatten().map(|doubt| (doubt.bundle, doubt)));
             }
@@ -73,7 +92,7 @@ impl Store {
         &self,
         bundle: BundleId,
         runs: Vec<u64>,
-        prefix: &str,
+        purged: &Purged,
         unnamed: &Mutex<Unnamed>,
     ) -> Result<Option<Doubt>, Error> {
         // A step fails only if a batch or a collector has just changed the record.
@@ -85,8 +104,7 @@ impl Store {
                 }
                 return Ok(None);
             };
-            // `ada/` covers the key `ada` too.
-            if !found.record.may_have_moved() && !format!("{}/", found.record.object.name()).starts_with(prefix) {
+            if !found.record.may_have_moved() && !purged.covers(&found.record.object) {
                 return Ok(None);
             }
             if found.record.phase != Phase::Settled {
@@ -124,6 +142,6 @@ impl Store {
             }
         }
         let all = Span { start: bundle.record(), end: bundle.pieces().end };
-        self.collect_within(all, "").await.map(drop)
+        self.collect_within(all, &Purged::All).await.map(drop)
     }
 }

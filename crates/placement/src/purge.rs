@@ -30,12 +30,12 @@ pub trait Carrier {
 }
 
 /// What the purge of a prefix takes beyond that, since it may have a moved value's old name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, PartialEq)]
 pub enum Beyond {
     Nothing,
-    /// A bound outlasts the record of any move.
-    Bounds,
-    /// Some moves may have no record. A copy may also have got one as two puts.
+    /// A bound outlasts the record of any move. The dead pieces of these old names go too.
+    Bounds(MoveTargets),
+    /// Some moves may have no record, or there are too many for one request. A copy may also have got one as two puts.
     BoundsAndPieces,
 }
 
@@ -48,6 +48,23 @@ struct Moves {
     may_be_installed: bool,
     /// Until then, some may have left no record.
     unrecorded_up_to: Option<Stamp>,
+}
+
+impl Moves {
+    fn old_names(&self) -> impl Iterator<Item = &Key> {
+        self.rounds.iter().flatten().map(|name| &name.from)
+    }
+
+    fn beyond(&self) -> Beyond {
+        let old_names = MoveTargets::of(self.old_names());
+        if self.may_be_installed || self.unrecorded_up_to.is_some() || old_names.checksums.len() > TARGETS_AT_ONCE {
+            Beyond::BoundsAndPieces
+        } else if self.may_have_any {
+            Beyond::Bounds(old_names)
+        } else {
+            Beyond::Nothing
+        }
+    }
 }
 
 /// The names of the cluster's nodes.
@@ -95,12 +112,7 @@ pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Re
         None => Ok(Moves::default()),
     };
     let (moves, failure) = found.map_or_else(|reason| (Moves::default(), Some(reason)), |moves| (moves, None));
-    let beyond = match moves.may_have_any {
-        _ if moves.may_be_installed || moves.unrecorded_up_to.is_some() => Beyond::BoundsAndPieces,
-        true => Beyond::Bounds,
-        false => Beyond::Nothing,
-    };
-    outcome.problems.extend(carrier.collect_pieces(beyond).await.err().map(Problem::Pieces));
+    outcome.problems.extend(carrier.collect_pieces(moves.beyond()).await.err().map(Problem::Pieces));
     outcome.problems.extend(failure.map(Problem::OldNames));
     drop_bases(carrier, prefix.as_ref(), &moves, &mut outcome).await?;
     // A node that joins meanwhile may copy names before any other node knows of the purge. Later ones are told of it.
@@ -200,8 +212,7 @@ fn common_prefix(moves: &Moves) -> Option<Key> {
     if moves.unrecorded_up_to.is_some() {
         return Some(Key::new(Space::User, ""));
     }
-    let old_names = || moves.rounds.iter().flatten().map(|name| &name.from);
-    let (first, last) = (old_names().min()?.name(), old_names().max()?.name());
+    let (first, last) = (moves.old_names().min()?.name(), moves.old_names().max()?.name());
     let shared = first.chars().zip(last.chars()).take_while(|(one, other)| one == other).map(|(one, _)| one);
     Some(Key::new(Space::User, &String::from_iter(shared)))
 }

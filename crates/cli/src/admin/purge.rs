@@ -11,8 +11,9 @@ use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Beyond, Carrier, Nodes, Outcome, Problem};
 use oncekv_service::{NodeStatus, Request, Response};
-use oncekv_types::{Key, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
+use oncekv_types::{Key, MoveTargets, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
 use serde::Serialize;
+use serde_json::json;
 use std::{collections::BTreeSet, time::Duration};
 
 /// Enough to sit out an election, or a node's restart.
@@ -170,9 +171,14 @@ async fn patiently<T>(call: impl AsyncFn() -> Result<T>) -> Result<T> {
     call().await
 }
 
-async fn collect_pieces(cluster: &Cluster, prefix: Option<&Key>, bar: &ProgressBar) -> Result<()> {
-    let purge: u64 = rand::random();
-    let purge = prefix.map_or(purge.into(), |prefix| serde_json::json!({ "purge": purge, "prefix": prefix.name() }));
+/// With neither a prefix nor old names, it is for all keys.
+async fn collect_pieces(
+    cluster: &Cluster,
+    prefix: Option<&Key>,
+    old_names: Option<&MoveTargets>,
+    bar: &ProgressBar,
+) -> Result<()> {
+    let purge = json!({ "purge": rand::random::<u64>(), "prefix": prefix.map(Key::name), "old_names": old_names });
     loop {
         match cluster.client.call_json(Method::POST, "/v1/maintenance/pieces", Some(&purge)).await? {
             PurgeProgress::UnderWay(doing) => bar.set_message(doing),
@@ -224,15 +230,18 @@ fn in_words(error: impl Into<anyhow::Error>) -> String {
 
 impl Carrier for OverHttp<'_> {
     async fn collect_pieces(&mut self, beyond: Beyond) -> Result<(), String> {
-        if beyond >= Beyond::Bounds {
+        if beyond != Beyond::Nothing {
             self.bounds.prefix = "";
         }
         // Only the call with the prefix ends its uploads.
-        let collect = async |prefix| patiently(async || collect_pieces(self.cluster, prefix, &self.bar).await).await;
-        let mut collected = collect(self.prefix.as_ref()).await.map_err(in_words);
-        if beyond == Beyond::BoundsAndPieces {
-            collected = collected.and(collect(None).await.map_err(in_words));
-        }
+        let collect = async |prefix, old_names| {
+            patiently(async || collect_pieces(self.cluster, prefix, old_names, &self.bar).await).await.map_err(in_words)
+        };
+        let collected = collect(self.prefix.as_ref(), None).await.and(match &beyond {
+            Beyond::BoundsAndPieces => collect(None, None).await,
+            Beyond::Bounds(old_names) if !old_names.checksums.is_empty() => collect(None, Some(old_names)).await,
+            Beyond::Bounds(_) | Beyond::Nothing => Ok(()),
+        });
         // Only now are the ranges of dead pieces and parts empty.
         if !self.accept_bounds {
             self.bar.set_message("moving range bounds");

@@ -296,6 +296,18 @@ fn a_prefix_goes_in_one_request_and_its_repeat_spares_later_puts() {
     assert_eq!(cluster.run("rm --all").text(), "Deleted 3 keys\n");
 }
 
+#[test]
+fn the_purge_of_a_folder_erases_the_large_drafts_that_a_value_had_before_it_was_moved_into_it() {
+    let (cluster, draft) = (Cluster::start("--nodes 1"), noise(17 << 20));
+    cluster.node(1).put("inbox/diagnosis", &draft);
+    cluster.node(1).put("inbox/diagnosis", "short");
+    for command in ["mv inbox/diagnosis ada/1", "rm -r ada", "purge --prefix ada/"] {
+        cluster.run(command).text();
+    }
+    let marks = [b"diagnosis", &draft[100..][..MARK_BYTES]];
+    assert_eq!(marks.map(|mark| holds(&cluster.path("data/n1"), mark)), [false; 2]);
+}
+
 /// The target gets the move as two puts.
 #[test]
 fn the_purge_of_a_copy_s_folder_erases_the_pieces_of_a_value_that_was_moved_into_it() {

@@ -2,9 +2,11 @@
 
 use super::{KEYS, SIZE, world::*};
 use bytes::Bytes;
-use oncekv_large::{Audit, Cohort, MAX_HOLDERS, Manifest, ScanKeepAlives, ShareError, Sharing, collect_now};
+use oncekv_large::{
+    Audit, Cohort, MAX_HOLDERS, Manifest, Purged, ScanKeepAlives, ShareError, Sharing, collect_now, collect_of,
+};
 use oncekv_service::{Request, Response, Service};
-use oncekv_types::{Change, Condition, Keep, Key, PageSize, Scan, Space, Span, VersionId, Write};
+use oncekv_types::{Change, Condition, Keep, Key, MoveTargets, PageSize, Scan, Space, Span, VersionId, Write};
 use std::sync::atomic::Ordering::SeqCst;
 
 fn named(name: &str) -> Key {
@@ -143,6 +145,17 @@ async fn a_purge_erases_the_names_that_a_value_has_left() {
     node.delete(named("last")).await;
     pass(30).await;
     assert_eq!(node.internal_keys(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_of_old_names_takes_their_dead_pieces_and_no_other_key_s() {
+    let (node, _) = Process::alone().with_a_value().await;
+    node.delete(key()).await;
+    for (old_name, keys_left) in [("fil", KEYS), ("film", 0)] {
+        let purged = Purged::OldNames(MoveTargets::of([&named(old_name)]));
+        assert_eq!(collect_of(node.link.clone(), purged).await, Ok(()));
+        assert_eq!(node.internal_keys(), keys_left, "after {old_name}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
