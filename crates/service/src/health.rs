@@ -57,6 +57,11 @@ impl Reason {
         }
     }
 
+    /// Whether some node may then be slow to answer, or to store what it is told.
+    pub fn may_slow_a_node(self) -> bool {
+        !matches!(self, Self::LostOutcomes | Self::UndoneRules | Self::DisputedClocks | Self::OneZoneNeeded)
+    }
+
     /// Whether a sound cluster may have it for a moment, as in an election or just after a start.
     pub fn may_be_brief(self) -> bool {
         use Reason::*;

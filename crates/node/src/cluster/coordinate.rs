@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use oncekv_placement::{Coordinator, RepairMarks, keepers::Quarters, status_from_reports};
 use oncekv_replication::{Group, Surroundings};
-use oncekv_service::{ClusterStatus, Health, Report, Request, Response};
+use oncekv_service::{ClusterStatus, Reason, Report, Request, Response};
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
     Attributes, Change, Condition, Error, ForgottenFolders, Key, Moment, NodeId, NodeInfo, Outcome, Position, RangeId,
@@ -340,7 +340,7 @@ impl Coordination {
             let is_settled =
                 unled == 0 && self.with_running(|running| running.retirements.are_all_recorded(&status))?;
             if status.ranges_at_risk + status.ranges_unavailable > 0 || is_settled || self.cx.now() >= patience {
-                if status.health == Health::Healthy {
+                if !status.reasons().any(Reason::may_slow_a_node) {
                     self.spread_forgotten(&status).await?;
                 }
                 self.with_env(|running, env| running.retirements.qualify(&mut status, env))?;

@@ -1,7 +1,7 @@
 //! A replaced folder is retired once its successor is whole, and never sooner.
 
 use crate::{fill, in_oldest_format, members, tell, time_to_write, version};
-use oncekv_service::{Health, Request};
+use oncekv_service::{Health, Reason, Request};
 use oncekv_sim::{Cluster, Cut, Load, Media, Shape, ms, secs};
 use oncekv_storage::disk::Job;
 use oncekv_types::{Certainty, Error, Format, Release};
@@ -80,6 +80,19 @@ fn two_machines_that_were_replaced_in_format_4_serve_nothing_after_the_upgrade()
         let successors = [1, 2].map(|node| replace(cluster, node));
         [1, 2].into_iter().for_each(|node| as_raised(&mut cluster.machines[node].media()));
         return_beside_crashed_successors(cluster, successors);
+    });
+}
+
+#[test]
+fn a_new_placement_confirms_an_old_retirement_though_the_clocks_are_tied() {
+    tell(Shape { nodes: 4, founders: 4, ..Shape::default() }, |cluster| {
+        let nodes = [0, 1, 2, replace(cluster, 3)];
+        (0..2).for_each(|node| cluster.machines[node].wall_skew_ms = 120_000);
+        cluster.sleep(secs(10));
+        nodes.into_iter().for_each(|node| cluster.kill(node));
+        nodes.into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(20));
+        assert_eq!(Vec::from_iter(cluster.status(0).unwrap().reasons()), [Reason::DisputedClocks]);
     });
 }
 
