@@ -52,7 +52,8 @@ impl Cluster {
     /// A clock that has jumped stays wrong. The status may say so only if no majority of the nodes has about one time.
     pub(crate) fn is_healthy(&self, status: &ClusterStatus) -> bool {
         let skews = Vec::from_iter(self.machines.iter().filter(|it| it.process.is_some()).map(|it| it.wall_skew_ms));
-        let has_majority = |skew: &i64| 2 * skews.iter().filter(|other| other.abs_diff(*skew) <= 5000).count() > skews.len();
+        let has_majority =
+            |skew: &i64| 2 * skews.iter().filter(|other| other.abs_diff(*skew) <= 5000).count() > skews.len();
         status.health == Health::Healthy
             || (status.reasons().eq([Reason::DisputedClocks]) && !skews.iter().any(has_majority))
     }
