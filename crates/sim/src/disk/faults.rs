@@ -118,7 +118,7 @@ impl Media {
         };
         match (damage, target.and_then(|id| self.files.get_mut(&id))) {
             (Damage::Index, _) if !self.held.open.is_empty() && dice.chance(50) => {
-                self.held.hidden_ruins.push(self.index.any_span(dice));
+                self.ruin_cached_index(self.index.any_span(dice));
             }
             (Damage::Index, _) => self.ruin_index(self.index.any_span(dice)),
             (_, None) => {}
@@ -184,6 +184,17 @@ impl Media {
             self.files.remove(&id);
             self.files.extend(self.held.impostors.remove_entry(&id));
         }
+    }
+
+    /// Deletes every file that the running process has open. It keeps them all.
+    pub fn unlink_open_files(&mut self) {
+        let open = self.held.open.iter().filter(|id| self.files.contains_key(id));
+        self.held.nameless.extend(open);
+    }
+
+    /// Damages a span of the index that the running process has in its caches.
+    pub fn ruin_cached_index(&mut self, span: LostSpan) {
+        self.held.hidden_ruins.push(span);
     }
 
     /// What only its handles and caches had is gone.

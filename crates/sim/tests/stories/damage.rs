@@ -130,6 +130,50 @@ fn no_damage_outlasts_a_verify_that_passes() {
     }
 }
 
+/// Neither a checkpoint nor the scrub comes by itself, to do what `verify` should.
+fn at_rest() -> Shape {
+    let mut shape = Shape::default();
+    (shape.settings.storage.checkpoint_age, shape.settings.storage.scrub_rest) = (secs(600), secs(600));
+    shape
+}
+
+#[test]
+fn no_write_depends_on_the_journal_once_verify_has_passed() {
+    tell(at_rest(), |cluster| {
+        cluster.sleep(secs(30));
+        fill_both_kinds(cluster);
+        cluster.sleep(secs(1));
+        for node in cluster.nodes() {
+            (0..5).for_each(|_| cluster.machines[node].media().damage(&mut cluster.dice, Damage::FlipJournalBit));
+        }
+        cluster.verify().unwrap();
+        restart_all_and_read(cluster);
+    });
+}
+
+#[test]
+fn verify_finds_the_damage_to_an_index_that_its_caches_hide() {
+    tell(at_rest(), |cluster| {
+        fill_both_kinds(cluster);
+        cluster.sleep(secs(30));
+        cluster.machines[1].media().ruin_cached_index(LostSpan { start: "k".into(), end: "l".into() });
+        cluster.eventually("not whole", |cluster| cluster.is_whole().then_some(()).ok_or_else(String::new));
+        cluster.kill(1);
+        assert!(!cluster.machines[1].media().has_damaged_index(), "the damage has outlasted a verify");
+    });
+}
+
+#[test]
+fn open_files_that_are_deleted_on_every_node_at_once_are_soon_put_back() {
+    tell(at_rest(), |cluster| {
+        fill_both_kinds(cluster);
+        cluster.sleep(secs(30));
+        cluster.machines.iter().for_each(|machine| machine.media().unlink_open_files());
+        cluster.sleep(secs(2));
+        restart_all_and_read(cluster);
+    });
+}
+
 #[test]
 fn a_repair_that_verify_has_passed_outlasts_a_crash() {
     tell(uncached(), |cluster| {

@@ -3,8 +3,10 @@
 use crate::{members, members_of, tell, time_to_write, version};
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cut, Load, Shape, ms, secs, us};
+use oncekv_storage::disk::Job;
 use oncekv_types::{
-    Condition, DeleteSpan, Error, Key, Limit, Moment, NameHash, Outcome, Permit, Space, Span, TableCopy, Write,
+    Change, Condition, DeleteSpan, Error, Guard, Key, Limit, Moment, NameHash, Outcome, Permit, Space, Span, TableCopy,
+    Write,
 };
 
 #[test]
@@ -263,5 +265,37 @@ fn a_leader_whose_followers_disks_have_stalled_proposes_no_delete() {
         assert_eq!(cluster.delete(leader, "k"), Err(Error::Overloaded(Limit::Followers)), "it was proposed");
         cluster.sleep(secs(30));
         assert_eq!(version(cluster.get(leader, "k")), written);
+    });
+}
+
+/// The leader has read the guard's key, and waits for the base of a delta.
+#[test]
+fn a_put_whose_guard_has_ended_does_not_follow_a_flush_of_its_key() {
+    let mut shape = Shape::default();
+    (shape.settings.storage.cache_bytes, shape.settings.base_cache_bytes) = (0, 0);
+    shape.disk_time = us(200)..us(500);
+    tell(shape, |cluster| {
+        let draft = cluster.save_draft("k", Some(60_000));
+        let flushed = version(cluster.call(0, Request::Write(draft)));
+        cluster.sleep(secs(5));
+        let [leader, ..] = members(cluster, "k");
+        let seal = cluster.write("seal", Some(20));
+        let Change::Put { value, .. } = &seal.change else { unreachable!("it has a size") };
+        let sealed = Guard { key: seal.key.clone(), fingerprint: value.fingerprint(), digest: None };
+        version(cluster.call(leader, Request::Write(seal)));
+        let mut put = cluster.save_draft("k", None);
+        let Change::Put { guard, .. } = &mut put.change else { unreachable!("it has a size") };
+        *guard = Some(Box::new(sealed));
+
+        cluster.script.drag = Some(Box::new(|_, job| if matches!(job, Job::Read(_)) { secs(1) } else { ms(0) }));
+        let put = cluster.submit(leader, Request::Write(put));
+        cluster.sleep(ms(5));
+        cluster.script.drag = None;
+        cluster.delete(leader, "seal").unwrap();
+        assert_eq!(cluster.call(leader, Request::Flush(Key::new(Space::User, "k"))), Ok(Response::Done));
+        assert_eq!(cluster.answer(put), None, "it should still be on its way");
+
+        assert_eq!(cluster.wait(put), Err(Error::Unavailable));
+        assert_eq!(version(cluster.get(leader, "k")), flushed);
     });
 }

@@ -53,20 +53,30 @@ fn a_disk_from_the_days_of_one_node_waits_for_its_fellows() {
     });
 }
 
-#[test]
-fn a_disk_from_the_days_of_one_node_waits_for_fellows_that_call_and_cannot_be_called() {
+fn go_back_to_one_node_that_cannot_call(end: fn(&mut Cluster, usize)) {
     tell(Shape { nodes: 1, founders: 1, ..Shape::default() }, |cluster| {
         fill(cluster, 0, 0..8, 500);
         let image = cluster.image(0);
         (0..2).for_each(|_| _ = cluster.join());
         cluster.sleep(secs(20));
         fill(cluster, 1, 0..8, 500);
+        end(cluster, 0);
         cluster.swap_disk(0, Some(image));
         [1, 2].into_iter().for_each(|node| cluster.set_cut(0, node, Some(Cut::Drop)));
         cluster.start(0);
         cluster.sleep(secs(10));
         assert_eq!(cluster.get(0, &Load::key(0)), Err(Error::Unavailable));
     });
+}
+
+#[test]
+fn a_disk_from_the_days_of_one_node_waits_for_fellows_that_call_and_cannot_be_called() {
+    go_back_to_one_node_that_cannot_call(Cluster::kill);
+}
+
+#[test]
+fn it_waits_for_them_after_a_reboot_too_when_no_witness_shows_that_it_is_old() {
+    go_back_to_one_node_that_cannot_call(Cluster::cut_power);
 }
 
 #[test]

@@ -2,15 +2,18 @@
 
 use crate::rig::{MIB, RANGE, Rig, key};
 use oncekv_storage::{Settings, disk::FileId};
-use oncekv_types::Form;
+use oncekv_types::{Form, Key, Value};
 
 const PUTS: usize = 12;
 
 /// A batch like one of autosaves: most of its values lie in the header, which is two blocks long.
-fn save(rig: &mut Rig, batch: usize) {
+fn autosaves(rig: &mut Rig, batch: usize) -> Vec<(Key, Value, Form)> {
     let size_bytes = |number| if number < 2 { 3000 } else { 600 };
-    let puts = (0..PUTS).map(|number| (key(batch * PUTS + number), rig.value(size_bytes(number)), Form::Plain));
-    let puts = puts.collect();
+    (0..PUTS).map(|number| (key(batch * PUTS + number), rig.value(size_bytes(number)), Form::Plain)).collect()
+}
+
+fn save(rig: &mut Rig, batch: usize) {
+    let puts = autosaves(rig, batch);
     assert!(rig.put_all(puts));
 }
 
@@ -49,6 +52,32 @@ fn batches_after_a_checkpoint_are_found_and_the_blocks_of_those_before_it_come_f
     (10..15).for_each(|batch| save(&mut rig, batch));
     assert_eq!(replayed_batches(&mut rig), 5);
     rig.assert_all_readable();
+}
+
+#[test]
+fn a_batch_that_is_being_written_during_a_checkpoint_is_found() {
+    let mut rig = after_ten_batches();
+    let puts = autosaves(&mut rig, 10);
+    rig.holds_writes = true;
+    rig.log_all(puts);
+    rig.store.request_checkpoint();
+    rig.settle();
+    rig.holds_writes = false;
+    rig.settle();
+    assert_eq!(replayed_batches(&mut rig), 1);
+    assert!(!rig.store.has_lost_batches());
+}
+
+#[test]
+fn a_last_batch_with_a_whole_header_and_a_torn_blob_is_dropped() {
+    let mut rig = after_ten_batches();
+    let puts = autosaves(&mut rig, 10);
+    let torn = puts[0].1.clone();
+    assert!(rig.put_all(puts));
+    rig.damage(&torn);
+    rig.disk.image().witness = None;
+    assert_eq!(replayed_batches(&mut rig), 10);
+    assert!(!rig.store.has_lost_batches());
 }
 
 #[test]

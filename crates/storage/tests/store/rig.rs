@@ -207,6 +207,8 @@ pub struct Rig {
     pub delays_drive_jobs: bool,
     /// The caller's reads of drives then don't run at all.
     pub holds_drive_reads: bool,
+    /// Writes to the journal and the segments then wait.
+    pub holds_writes: bool,
     delayed: Vec<(JobId, Job)>,
     /// Jobs that write within a cold file then never end, and are kept here.
     pub cuts_off_changes: bool,
@@ -237,6 +239,7 @@ impl Rig {
             policy: DrivePolicy::default(),
             delays_drive_jobs: false,
             holds_drive_reads: false,
+            holds_writes: false,
             delayed: Vec::new(),
             cuts_off_changes: false,
             cut_off: Vec::new(),
@@ -280,6 +283,7 @@ impl Rig {
             let waits = |job: &Job, rng: &mut SmallRng| match job {
                 Job::OnDrive(_, DriveJob::Read { purpose: Purpose::Get | Purpose::Scan, .. }) => self.holds_drive_reads,
                 Job::OnDrive(..) => self.delays_drive_jobs && rng.random_bool(0.7),
+                Job::Write(_) | Job::HashAndWrite(_) => self.holds_writes,
                 _ => false,
             };
             let jobs = Vec::from_iter(self.delayed.extract_if(.., |(_, job)| !waits(job, &mut self.rng)));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use oncekv_service::{Request, Response, Setback, Setbacks};
 use oncekv_sim::{Cluster, Load, Media, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Condition, Error, Key, LogIndex, Position, Version, Write};
+use oncekv_types::{Change, Condition, Error, GivenDate, Key, LogIndex, Position, Version, Write};
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::time::Duration;
 
@@ -223,6 +223,23 @@ fn a_merge_names_a_key_whose_last_value_no_copy_can_read() {
         assert_eq!(lose_other_rows_and_merge(cluster), [Response::Setbacks(Setbacks { keys, more: 0 })]);
         version(cluster.get(0, "k"));
     }
+}
+
+/// A key's dates rise whatever the clocks do, unless a put gives its own.
+#[test]
+fn a_merge_keeps_the_later_value_though_it_was_given_an_earlier_date() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        version(cluster.put(0, "k", 9000));
+        cluster.eventually("not verified", Cluster::verify);
+        cluster.kill(2);
+        let mut put = cluster.write("k", Some(9000));
+        let Change::Put { modified_unix_ms, .. } = &mut put.change else { unreachable!("it has a size") };
+        *modified_unix_ms = Some(GivenDate::new(cluster.unix_ms() - 3_600_000));
+        let later = version(cluster.call(0, Request::Write(put)));
+        let answers = lose_other_rows_and_merge(cluster);
+        assert_eq!((version(cluster.get(0, "k")), answers), (later, vec![Response::Done]));
+    });
 }
 
 #[test]
