@@ -17,6 +17,7 @@
 
 ## Mirrors
 
+- [An admin's `--once` didn't accept the rules of a running mirror](admin-s-run-beside-an-owner-s-mirror.md)
 - [A waiting rule made a mirror destroy the target's own history](bridge-hides-the-targets-own-rule.md)
 - [A busy move held up every key with the same bytes](busy-move-stalls-a-mirror.md)
 - [A chain that went on at a second site restored no kept version](chain-across-switch-loses-versions.md)
@@ -25,6 +26,7 @@
 - [A longer `for` made conflicts of versions that the target never had](false-conflicts-after-a-longer-for.md)
 - [One fast clock at the target made the mirror's lag read 0](fast-clock-hides-the-mirrors-lag.md)
 - [After a switch, a prefix's first rule never arrived](first-rule-after-a-switch-never-arrives.md)
+- [A full target with many rules couldn't be promoted](full-target-cannot-be-promoted.md)
 - [A full target never got the deletes that would make room](full-target-gets-no-deletes.md)
 - [A mirror sends a large value to a full target again and again](full-target-is-sent-a-large-value-for-ever.md)
 - [A full target gets no deletes once a rule has changed at the source](full-target-stalls-after-a-new-rule.md)
@@ -117,6 +119,7 @@
 - [A chain that had a value from both sites left out the versions beneath it](chain-across-sites-has-a-value-twice.md)
 - [A chain lost the versions between a value and its restored copy](chain-loses-versions-beneath-a-twin.md)
 - [A chain passed its check, and restored half its keys](chain-passes-with-keys-missing.md)
+- [A chain's new policy published objects of another restore](chain-publishes-another-restore-s-objects.md)
 - [A chain restored as `null` a version that its source had since named](chain-restores-a-named-version-as-null.md)
 - [A backup that passed its check could not be restored](checked-backup-cannot-be-restored.md)
 - [A put with a date ahead makes a backup unrestorable](dated-put-makes-a-backup-unrestorable.md)
@@ -124,6 +127,7 @@
 - [An expiry in a suspended bucket made a standby differ from its source](expiry-at-a-suspended-standby.md)
 - [Expiry cut a restored history short](expiry-during-restore.md)
 - [A full standby whose rules had changed couldn't end a restore](full-standby-cannot-end-a-restore.md)
+- [An increment replaced a narrower policy with the backup's](increment-widens-a-local-policy.md)
 - [A chain that was interrupted and run again left a value in its history twice](interrupted-chain-doubles-a-value.md)
 - [A standby asked for the whole chain after an interrupted restore](interrupted-restore-asks-for-the-whole-chain.md)
 - [An interrupted restore keeps a deleted name through every purge](interrupted-restore-keeps-a-name-from-purge.md)
@@ -136,6 +140,7 @@
 - [With backups by 0.5.0's command, a standby destroyed a version that its source kept](old-backups-mix-up-null-versions.md)
 - [A standby of release 0.5.0 lost imported values in silence](old-standby-expires-imported-values.md)
 - [`restore --overwrite` deleted keys that its backup had no value for](overwrite-deletes-key-that-backup-lacks.md)
+- [An owner's restore could leave the whole cluster locked](owner-s-restore-locks-the-cluster.md)
 - [`--partial` accepted a value that the backup had deleted](partial-accepts-a-deleted-value.md)
 - [After `--partial`, the whole chain no longer gave a standby its versions](partial-bars-the-whole-chain.md)
 - [A backup in parts had a bucket's objects, and not the bucket](parts-backup-loses-its-buckets.md)
@@ -278,6 +283,7 @@
 - [`recover` left a moved value with no name, though the survivor had retained it](recover-drops-a-retained-value-of-an-open-move.md)
 - [`recover` dropped a copy from before a split](recover-drops-copy-from-before-split.md)
 - [`recover` dropped moved values that a survivor had](recover-drops-moved-values.md)
+- [`recover` ends before the survivor has heard of a move](recover-ends-before-a-survivor-has-caught-up.md)
 - [`recover` forced a range that had begun to serve](recover-forces-a-range-that-serves.md)
 - [`recover` gave a moved value its old name, and then made it a kept version](recover-gives-a-value-back-below-its-marker.md)
 - [`recover` deleted keys whose values a survivor had](recover-gives-up-values-that-survive.md)
@@ -335,6 +341,7 @@
 - [The client denied writes that had applied, and repeated one](client-denies-an-applied-write.md)
 - [The client gave up on an endpoint that served](client-gives-up-on-its-endpoint.md)
 - [The client leaves a stopping node that would have finished its request](client-leaves-a-node-that-is-finishing.md)
+- [The Rust client starved its oldest writes](client-starves-its-oldest-writes.md)
 - [The client waited for minutes for a stopping node that hung](client-waits-for-a-stopping-node-that-hangs.md)
 - [A proxy that compresses gave the TypeScript client wrong sizes and versions](compressing-proxy-misleads-typescript-client.md)
 - [`cp -r` ignored signals while it waited for a lease](cp-ignores-signals-at-a-lease.md)
@@ -545,6 +552,7 @@
 - [A predecessor's rank, or its uptime, had its successor written off](slow-clock-successor-written-off.md)
 - [Keys expired early after slow clocks were set right in a second stop](slow-clocks-set-right-in-a-second-stop.md)
 - [Given-up nodes whose clocks stood still served again](stopped-clocks.md)
+- [Tied clocks left a retirement unconfirmed](tied-clocks-leave-a-retirement-unconfirmed.md)
 - [A leader that knew only two clocks dated a value by the fast one](two-clocks-date-a-value-ahead.md)
 
 ## Retries
@@ -645,7 +653,9 @@
 - [A stream of batches starved other writes, and slowed scans](batches-starve-other-writes.md)
 - [A catch-up revived a moved key on one replica, and the replicas diverged](catch-up-revives-a-moved-key.md)
 - [A copy dropped the last blobs of moved values](copy-drops-moved-value.md)
+- [`recover` drops a moved value if the survivor is a deposed leader](deposed-survivor-drops-a-moved-value.md)
 - [An idle disk wrote only 190 batches a second](empty-queue-spaces-batches.md)
+- [A former member drops a moved value before it has the new name](former-member-drops-a-moved-value.md)
 - [A full node dropped renamed values, and `recover` named none](full-node-drops-renamed-values.md)
 - [A full node freed a moved value once it had the new name's row alone](full-node-frees-a-moved-value-for-its-bare-row.md)
 - [A node freed a moved value, since a later put had taken a name that the value had passed through](later-put-hides-a-moved-value.md)
@@ -683,8 +693,10 @@
 - [A founder founded a second cluster, or joined one that its settings didn't name](founder-in-wrong-cluster.md)
 - [One wrong port at the first start blocked a new cluster](founder-that-cannot-be-called.md)
 - [An idle node never stored how far it had heard its peers get](idle-node-forgets-what-it-heard.md)
+- [An idle range forgot that its cluster had started with fast clocks](idle-range-forgets-a-fast-start.md)
 - [A replaced disk logged that it had turned real members away](joiner-logged-a-false-alarm.md)
 - [A joiner that could not be called at first was never let in](joiner-taken-for-forgotten.md)
+- [A large value's earlier draft keeps its old name from a purge](large-draft-keeps-an-old-name.md)
 - [During an upgrade, a late copy onto itself can apply again](late-copy-onto-itself-beside-old-node.md)
 - [Before `finish-upgrade`, a lone copy went on serving, or linked with the real nodes](lone-copy-before-the-seal.md)
 - [An old copy of a lone node served, though its settings named others](lone-copy-ignores-its-settings.md)
@@ -749,7 +761,7 @@
 - [The status said HEALTHY beside a dead replica](healthy-beside-dead-replica.md)
 - [`status --check` passed while the loss of a zone would stop ranges](healthy-is-no-gate-for-a-zone.md)
 - [A disk that hung on reads alone failed gets and saves for good, under HEALTHY](hung-reads-fail-gets-for-good.md)
-- [A move that can't end makes one zone vital (open)](late-move-makes-one-zone-vital.md)
+- [A move that couldn't end made one zone vital](late-move-makes-one-zone-vital.md)
 - [A late split left a replica that blocked another range's copy](late-split-leaves-a-replica.md)
 - [While a lost drive was being repaired, no other member of its node's ranges could be drained or stopped](lost-drive-holds-up-all-drains.md)
 - [A lost zone filled the other two](lost-zone-fills-the-others.md)
@@ -832,6 +844,7 @@
 - [One lost table of the index kept a full node down for good](salvage-finds-no-room.md)
 - [During a salvage no value moved to a drive, and puts failed](salvage-stops-moves-to-drives.md)
 - [On saturated disks, saves waited for seconds, and failed](saturated-cluster-fails-saves.md)
+- [Saved entries left no room for the checkpoint of their rows](saved-entries-leave-their-rows-no-room.md)
 - [The scrub read a base once for each version, and never reached damage](scrub-rereads-a-base.md)
 - [A second disk of the only host stayed empty](second-disk-stays-empty.md)
 - [Copies of one object in parts stop a folder's move halfway](shared-pieces-stop-a-folder-s-move.md)
@@ -839,7 +852,7 @@
 - [On a small disk, slow downloads still shut out large requests](slow-downloads-on-a-small-disk.md)
 - [A small disk among larger ones lacked values that were accepted](small-disk-overfills.md)
 - [A stalled disk blocked the threads that read sockets, and what waited there applied late](stalled-disk-holds-writes.md)
-- [After a stall, a node stays behind while saves take all of the disks (partly open)](stalled-node-stays-behind-on-saturated-disks.md)
+- [After a stall, a node stays behind while saves take all of the disks](stalled-node-stays-behind-on-saturated-disks.md)
 - [A node on a full file system waited at its start, beside an idle journal](start-on-a-full-disk-waits.md)
 - [A node with a damaged index could not start on a full file system](start-with-kept-blocks-on-a-full-disk.md)
 - [A node with a small capacity could not start on a full file system](start-with-the-shortest-journal.md)
@@ -873,6 +886,7 @@
 - [A leader that was cut off kept its readers waiting](cut-off-leader-keeps-readers-waiting.md)
 - [A node that had been cut off made expiry follow a leap](cut-off-node-brings-back-a-later-time.md)
 - [A dead node ended deltas on the other two](dead-node-ends-deltas.md)
+- [A leader that was cut off refuses a write as a copy's, after the copy has been unlocked](deposed-leader-refuses-writes-of-an-unlocked-copy.md)
 - [A node refused a range's keys if each member had a broken link](each-member-has-a-broken-link.md)
 - [Empty replicas made a majority](empty-majority.md)
 - [`init --erase` wiped a running node's own drive while that was away](erase-takes-a-resting-drive.md)
@@ -884,12 +898,14 @@
 - [A write that waited in a frozen node applied late, if the others worked on at an earlier time](frozen-ahead-of-the-others.md)
 - [One client's gets all waited for one thread of each node](gets-crowd-one-connection.md)
 - [One staged row could stop the restores of other prefixes for good](greatest-order-stops-other-prefixes-copies.md)
+- [A range with three nodes' load waited 10 s for its move](hot-range-waits-for-its-move.md)
 - [One header ended every node](huge-time-ends-nodes.md)
 - [An idle cluster refused reads for lack of memory](idle-cluster-refuses-a-read.md)
 - [A node that wrote no log never noticed that its disk had stalled](idle-node-misses-its-stall.md)
 - [A keyed copy got 200 and was not made, after a put with its key](keyed-copy-taken-for-a-put.md)
 - [A keyed copy with other metadata got 200 and was dropped](keyed-copy-with-other-metadata-dropped.md)
 - [A node behind a wrong MTU kept its leaders](large-packets-lost.md)
+- [One large read on a slow disk counted as a stall](large-read-counts-as-a-stall.md)
 - [A leader with a damaged entry resigned before a successor could be elected](leader-gives-way-too-soon.md)
 - [A leader whose drive was away refused puts that the others had room for](leader-without-its-drive-refuses-puts.md)
 - [Leaderships went to and fro under a steady load](leaders-go-back-to-a-stalling-node.md)
@@ -917,12 +933,14 @@
 - [A restarted leader took no writes under a rule while the system range was down](restarted-leader-needs-the-system-range.md)
 - [A node that restarted while placement was down refused every stored key](restarted-node-knows-no-majority.md)
 - [A lost drive that came back whole filled its node for good](returned-drive-fills-its-node.md)
+- [Several imports at once slowed all other tenants](several-imports-slow-light-tenants.md)
 - [One shared connection could take all of a node's seats](shared-connection-takes-every-seat.md)
 - [A leader's 504 took 8 s to reach the client](slow-504-from-a-sound-leader.md)
 - [One slow bad sector took a drive away again and again](slow-bad-sector-is-never-repaired.md)
 - [800 slow uploads shut a node for everyone](slow-clients-shut-a-node.md)
 - [A follower behind a slow link never caught up, on a disk that its index half filled](slow-copy-is-cut-off-again-and-again.md)
 - [Hundreds of slow downloads shut out other clients](slow-downloads-shut-out.md)
+- [Past the limit, puts were proposed and ended in 504](slow-followers-leave-puts-in-doubt.md)
 - [One slow disk holds saves, if it is a learner's](slow-learner-holds-saves.md)
 - [Behind a slow link, a replica with a large value never caught up](slow-link-never-catches-up.md)
 - [A slow name server kept a node out](slow-name-server.md)
@@ -946,6 +964,7 @@
 - [A write that had applied was called refused](applied-write-is-called-refused.md)
 - [A delete ignored its body](delete-ignores-its-body.md)
 - [A first load left puts in doubt, with no fault](first-load-leaves-puts-in-doubt.md)
+- [A client's first write was called refused, though a proxy may have sent it twice](first-write-behind-a-silent-proxy.md)
 - [A forwarded write begins after its timeout](forwarded-write-begins-after-its-timeout.md)
 - [A get said that a value was unreadable, just as its only holder restarted](get-beside-a-restart-says-unreadable.md)
 - [`get KEY /dev/stdout >> FILE` emptied the file](get-to-dev-stdout-empties-the-file.md)
@@ -980,6 +999,7 @@
 - [Each save from Chromium took two round trips](browser-asks-before-every-save.md)
 - [Busy drives made intact values `unreadable`](busy-drives-make-values-unreadable.md)
 - [Shared connections tunnelled through HAProxy](calls-tunnel-through-haproxy.md)
+- [Shared connections tunnelled through nginx](calls-tunnel-through-nginx.md)
 - [Clients hung on work that something else had to run](clients-hang-on-what-others-must-run.md)
 - [A dead shared connection kept its calls past the timeout](dead-connection-outlasts-the-timeout.md)
 - [One dead connection was never noticed](dead-connection.md)
