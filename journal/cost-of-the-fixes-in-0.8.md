@@ -64,3 +64,41 @@ bench/rig.py autosave CASE --build OLD --build NEW --rounds 20 --workers 128 --d
 
 The cases in memory are `autosave`, `edit`, `put` and `get` of `bench/counts.py`, with 2,000 open drafts and `--load=200MB --workers=512 --duration=7s`.
 On the first VM, a wrapper around `Cluster.bench` read the processes' CPU clocks each second, and left out the steady phase's first and last.
+
+## Again, at `c9ee9c01`
+
+Since `91eee926`, the waits for disks and leaders, the tick, admission and shares, the client's line and the seats of shared connections have changed. The method and the text are those above, on a third VM, with the release first in each turn.
+Autosaves read 9% slower than in 0.7.0 and puts 11%, both below the release's range. The cause was not traced. No answer was wrong, and no request failed, though the import's own were not counted.
+
+| Case | Build | Rate | p99, ms | µs | The client's µs |
+|---|---|---|---|---|---|
+| `documents` on reference disks, MB/s | 0.7.0 | 102.8, 101.9, 103.3 | 390, 388, 369 | 760, 836, 810 | 265, 290, 279 |
+| | New | 103.5, 104.1, 103.1 | 353, 306, 373 | **881**, 915, 863 | 287, 300, 283 |
+| `autosave` on reference disks, MB/s | 0.7.0 | 663, 637, 643 | 16.0, 16.0, 16.3 | 385, 408, 396 | 216, 229, 223 |
+| | New | 604, 578, **586** | **17.6**, 16.7, 17.9 | 413, **433**, 434 | 230, 245, **242** |
+| Puts of 8 KiB, 1,000/s | 0.7.0 | 52.7, 49.6, 53.1 | 21.1, 21.8, 20.3 | 159, 164, 155 | 61.8, 61.2, 60.0 |
+| | New | 51.8, 43.6, **46.9** | 20.6, 25.2, **24.0** | 154, 184, **170** | 58.9, 65.4, **62.1** |
+| Gets of 8 KiB, 1,000/s | 0.7.0 | 135, 126, 133 | 7.1, 7.6, 7.1 | 72.6, 76.4, 73.5 | 45.9, 47.9, 46.5 |
+| | New | 128, 132, 129 | 7.6, 7.7, 7.6 | **77.4**, 75.5, 77.9 | **48.5**, 47.0, 48.9 |
+| The same with `--plain-http` | 0.7.0 | 107.8, 103.5, 109.4 | 11.2, 11.5, 11.1 | 110, 115, 109 | 65, 70, 66 |
+| | New | 109.1, 100.0, 104.7 | 11.2, 11.9, 11.4 | 110, 110, 113 | 67, 68, 69 |
+
+Among autosaves, gets had a p99 of 14.9, **12.5** and 12.1 ms, where the release had 11.0, 11.6 and 12.0. The added bytes on disk did not show again: 2,355 to 2,388 for a put, against 2,362 to 2,468.
+
+| `bench/run.py import --dir /dev/shm` | 0.7.0 | New |
+|---|---|---|
+| Others' puts: median, ms | 8, 9, 8 | 9, 9, 9 |
+| Their p99, ms | 58, 29, 61 | 79, 34, **72** |
+| The import, % of what is spare | 80.7, 77.7, 78.6 | 82.8, 75.6, 81.9 |
+
+The rig took the two rises that were left open, with the release given twice, 20 rounds and 128 workers. Cells have the nodes' CPU as a share of the release's, for each pass.
+
+| | The release again | New |
+|---|---|---|
+| `--workload=documents --zipf=0.99`, with `--stand-ins` | 0.95, 1.00, 1.00 | 0.96, 0.97, 0.98 |
+| `get` with `--plain-http` | 0.99, 1.01, 1.03 | 0.99, 0.98, 1.00 |
+
+So documents again took more CPU on saturated reference disks, by 9%, but not on uncapped ones. Plain gets again read 3% slower, but within the release's range, and they took no more CPU.
+
+The VM's cores waited for the host for 0.5, 1.9 and 1.2 s in the release's turns, and for 13, 14 and 45 s in the new build's. Those turns also held the rig, and the last a catch-up, so the waits don't compare, and a busier host is not ruled out.
+That catch-up was the case `catch-up-after-moves-memory`, which gave no result. Our limit ended it after 287 s. Its node had been away for 184 s, while the 600,000 keys were renamed, and had started again.
