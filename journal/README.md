@@ -41,6 +41,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Expiry at copies](expiry-at-copies.md) | A mirror's target and a standby go on expiring. **Superseded** by [the lock](restore-as-a-copy.md#the-lock) |
 | [The caveats of 0.5.0](caveats.md) | What became of each |
 | [The last checks](last-checks.md) | What has run, and on which commit |
+| [Checks of the fixes in 0.8.0](checks-of-0.8.md) | The same for that release, and its leads |
 | [Holders](holders.md) | Several keys share a large value's pieces, so that a copy or a move writes none |
 | [Dirty bundles](dirty-bundles.md) | An entry flags the bundle whose pieces it may leave unused, so that collectors walk no others |
 | [Commands and rows](commands-and-rows.md) | One description of a command, and one walk over a key's rows |

@@ -16,8 +16,8 @@ A seed took about 2.5 core-seconds there, even when fully optimised with asserti
 
 | Seed | Check | Outcome |
 |---|---|---|
-| 9001924 | `not verified` | [Open](bugs/node-s-room-is-spent-twice-as-it-begins-to-lag.md) |
-| 9002461 | `not verified` | [Open](bugs/full-node-cannot-catch-up-on-moves.md) |
+| 9001924 | `not verified` | [Fixed in 0.8.0](bugs/node-s-room-is-spent-twice-as-it-begins-to-lag.md) |
+| 9002461 | `not verified` | [Fixed in 0.8.0, within one range](bugs/full-node-cannot-catch-up-on-moves.md) |
 | 9006051 | `no room` | Open. An empty node with a drive was being filled from a full cluster, and had no room for a checkpoint after 3 s. Not traced further |
 | 9006208 | `expired late` | [Open](bugs/two-clocks-date-a-value-ahead.md). A leader that had just started knew only its own clock and a fast one, and took the later |
 | 9007454 | `false claim` | [The check was wrong](bugs/claim-check-missed-a-scan-s-hold.md). The reply was made before the drive went, and a scan held it up |
