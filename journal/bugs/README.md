@@ -164,6 +164,7 @@
 - [A restore stored access keys and expiries that the cluster's format lacked](restore-stores-a-later-format.md)
 - [A restore took another value for a kept version](restore-takes-another-value-of-the-same-date.md)
 - [`restore` took a value with more attributes for the saved one](restore-takes-other-metadata-for-equal.md)
+- [A restored bucket published the keys that were under its name](restored-bucket-publishes-earlier-keys.md)
 - [A restored history was not the backup's](restored-histories-differ.md)
 - [A restored increment left a bucket public](restored-increment-keeps-bucket-public.md)
 - [A restore of 10,000 tiny parts was answered after 30 s](restored-parts-answered-late.md)

@@ -3,7 +3,12 @@
 //! Invariant: a policy is put in place only where the cluster holds just the chain's keys, and the note shows that the bucket is
 //! unchanged. No old one serves a new value.
 
-use super::{Job, note::Note, omissions::Omission, settings::read};
+use super::{
+    Job,
+    note::Note,
+    omissions::Omission,
+    settings::{has_values, read},
+};
 use crate::{
     archive::buckets::{Buckets, POLICY, settings_of},
     threads::wait,
@@ -83,6 +88,19 @@ pub fn compare(job: &Job, own: &Buckets) -> Result<()> {
     Ok(())
 }
 
+/// A new bucket takes in the keys that are under its name already, and its policy would open those too.
+fn check_new(job: &Job, own: &Buckets) -> Result<()> {
+    let saved = job.registries().filter(|_| !job.options.partial).into_iter().flat_map(|saved| &saved.buckets);
+    for (name, _) in saved.filter(|(name, saved)| saved.get(POLICY).is_some() && !own.contains_key(*name)) {
+        ensure!(
+            !has_values(job, &format!("{name}/"))?,
+            "the backup's bucket {name:?} has a policy, which could make public the keys that are under that name here; move them, \
+             or accept that with --partial"
+        );
+    }
+    Ok(())
+}
+
 /// For a restore among other keys. Each has a name, and its record before and after.
 ///
 /// None gets a new policy: clients and other restores may have put objects there, and an increment doesn't list the chain's own.
@@ -94,7 +112,9 @@ impl Changes {
         if job.registries().is_none_or(|saved| saved.buckets.is_empty()) {
             return Ok(Self(Vec::new()));
         }
-        let (mut own, mut changes) = (read(job.client)?.unwrap_or_default().buckets, Vec::new());
+        let own = read(job.client)?.map(|own| own.buckets);
+        own.iter().try_for_each(|own| check_new(job, own))?;
+        let (mut own, mut changes) = (own.unwrap_or_default(), Vec::new());
         let may_change = job.options.overwrite && job.site.is_some() && job.probe.format >= Format::EIGHTH;
         for (name, saved) in following(job, note.as_deref().filter(|_| may_change), &own, true) {
             if !may_publish(&own[&name], &saved) {

@@ -123,6 +123,17 @@ pub fn add(job: &Job, with_rules: bool) -> Result<RegistriesRestored> {
     Ok(RegistriesRestored { rules: restored.rules + equal, ..restored })
 }
 
+/// In the cluster, past versions included.
+pub fn has_values(job: &Job, prefix: &str) -> Result<bool> {
+    let mut scanner = wait(job.client.scan(prefix).versions().read_ahead())?;
+    while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
+        if !record.deleted {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Those that are to be added, and how many of the backup's the cluster has beside them.
 fn missing_rules(job: &Job, saved: &Registries) -> Result<(Table, u64)> {
     let Some(present) = (!saved.rules.is_empty()).then(|| read(job.client)).transpose()?.flatten() else {
@@ -130,15 +141,7 @@ fn missing_rules(job: &Job, saved: &Registries) -> Result<(Table, u64)> {
         return Ok(Default::default());
     };
     let [source, target] = [&saved.rules, &present.rules].map(|table| changed(table, PrefixRules::portable));
-    let has_own_data = |prefix: &str| -> Result<bool> {
-        let mut scanner = wait(job.client.scan(prefix).versions().read_ahead())?;
-        while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
-            if !record.deleted {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    };
+    let has_own_data = |prefix: &str| has_values(job, prefix);
     let (mut table, left) = judge(&source, &target, |prefix| Ok(saved.has_unconfirmed_rules || has_own_data(prefix)?))?;
     let left = BTreeSet::from_iter(left.into_iter().map(|setting| setting.prefix));
     left.iter().for_each(|prefix| {

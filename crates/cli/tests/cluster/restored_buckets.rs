@@ -119,6 +119,22 @@ fn among_other_keys_a_bucket_loses_its_policy_with_its_chain_but_gets_no_new_one
 }
 
 #[test]
+fn a_new_bucket_s_policy_opens_no_key_that_was_under_its_name() {
+    let [source, target] = sites();
+    bucket(&source, "PUT");
+    set_public(source.node(1), true);
+    put(&source, "docs/index", "1");
+    put(&target, "docs/pay own", "1");
+    let restore = format!("restore {}", back_up(&source, "1.tar"));
+    let ran = target.run(&restore);
+    assert_ne!(unsigned_get(&target, "docs/pay"), 200);
+    ran.fails_with(r#"bucket "docs" has a policy"#);
+    target.run("mv docs/pay staff/pay").text();
+    target.run(&restore).text();
+    assert_eq!(unsigned_get(&target, "docs/index"), 200);
+}
+
+#[test]
 fn a_bucket_of_which_release_0_7_0_has_noted_nothing_may_lose_its_policy_but_gets_no_other() {
     let narrow = PUBLIC.replace("docs/*", "docs/pub/*");
     for (own, saved) in [(Some(PUBLIC), None), (None, Some(PUBLIC)), (Some(&*narrow), Some(PUBLIC))] {
