@@ -181,7 +181,7 @@ These record runs. [Performance](../docs/internals/benchmarks.md) and [Sizing](.
 | [A full node in 2 GiB](cold-index.md) | The loop leaves a cold index alone, and a key is looked up once |
 | [A benchmark at full size](full-size.md) | Phantom values, and copies of one aged layout |
 | [The fifth release's figures](fifth-release-figures.md) | The runs behind the manual of 0.5.0, beside 0.4.0 |
-| [The cost of the fixes in 0.8.0](cost-of-the-fixes-in-0.8.md) | Documents, autosaves, small puts and gets beside 0.7.0. The nodes' CPU in the rig is unchanged |
+| [The cost of the fixes in 0.8.0](cost-of-the-fixes-in-0.8.md) | Documents, autosaves, small puts and gets beside 0.7.0. In the rig the nodes' CPU is within about 1%, and the client's is up to 6% more |
 | [The seventh release's figures](seventh-release-figures.md) | The runs behind the manual of 0.7.0, beside 0.6.0, the first baseline and Ceph |
 | [The third release's figures](third-release-figures.md) | The runs behind the manual of 0.3.0, beside 0.2.0 and etcd |
 | [The second release's figures](second-release-figures.md) | Every run behind the manual of 0.2.0: also scans, interfaces, purges, large nodes and other stores. **Partly superseded** by [Performance](../docs/internals/benchmarks.md) |

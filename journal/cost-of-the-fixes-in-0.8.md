@@ -1,7 +1,8 @@
 # What the fixes of 0.8.0 cost in speed
 
-Release 0.7.0 (`c7bb0e58`) against `91eee926`. Documents are saved as fast as before. Autosaves read up to 10% slower on one VM, but 1% slower on a second, where the rig found the nodes' CPU unchanged.
-Two small costs showed in every comparison of their kind: an autosave writes 2% more to a reference disk, and in the rig the client spends 1 to 3% more CPU. No answer was wrong, and no request failed.
+Release 0.7.0 (`c7bb0e58`) against `91eee926`, `c9ee9c01` and `a91111d1`. Documents were saved as fast as before. In the rig, which cancels a VM's drift, [the last build](#in-both-orders-at-a91111d1) has the release's rate and nodes' CPU
+to about 1%, for autosaves and for puts of 8 KiB. Its client spends 3% more CPU on an autosave, and 5 to 6% more on a put. No answer was wrong, and no request failed.
+On reference disks, the median of autosaves read 10%, 1%, 9% and 4% slower on four VMs, the two larger with the release going first. So a loss of a few percent there is neither shown nor ruled out.
 
 A save that is sent as edits now has its base checked, by one more CRC in the client and in the leader. Each delta looks up its range's voters, and a get has two more headers. A shared call has one more timer
 in the client, the leader reads the clocks for each batch of proposals, and a write looks whether its client has left. These were not timed one by one.
@@ -50,7 +51,7 @@ There the rig also ran, whose short turns cancel such drift. These are the new b
 | `get` | 0.99 | 1.02 |
 
 Two more passes were cut off by our limit of 55 s, and their figures lost. The CPU of documents and gets over plain HTTP were not timed again, so their rises are neither confirmed nor ruled out.
-The cause of the added bytes was not traced. Not timed: TLS, S3, large values and overload.
+An autosave wrote 2% more to a reference disk on both VMs. The cause was not traced. Not timed: TLS, S3, large values and overload.
 
 ## Method
 
@@ -102,3 +103,28 @@ So documents again took more CPU on saturated reference disks, by 9%, but not on
 
 The VM's cores waited for the host for 0.5, 1.9 and 1.2 s in the release's turns, and for 13, 14 and 45 s in the new build's. Those turns also held the rig, and the last a catch-up, so the waits don't compare, and a busier host is not ruled out.
 That catch-up was the case `catch-up-after-moves-memory`, which gave no result. Our limit ended it after 287 s. Its node had been away for 184 s, while the 600,000 keys were renamed, and had started again.
+
+## In both orders, at `a91111d1`
+
+The 9% and 11% did not show again. On a fourth VM the builds took three turns each, the new one first. A turn ran its own build's `autosave` on reference disks, and then the rig with both builds, its own given first.
+The rig had 20 rounds, with 128 workers for `autosave` and 512 for `put`. A wrapper around its `measure` took each round's ratios. The rest of the method is as above.
+
+| The new build's share of the release's | Given first | Given second | All 120 rounds, with the 90% interval |
+|---|---|---|---|
+| `autosave`: rate | 0.98, 0.97, 0.94 | 1.01, 1.01, 1.06 | 0.99 (0.95 to 1.03) |
+| The nodes' CPU | 1.04, 1.05, 1.05 | 1.00, 0.98, 0.96 | 1.01 (1.00 to 1.03) |
+| The client's CPU | 1.05, 1.04, 1.07 | 1.00, 0.99, 0.99 | 1.03 (1.02 to 1.04) |
+| `put`: rate | 0.94, 0.97, 0.91 | 1.05, 1.06, 1.04 | 0.99 (0.98 to 1.01) |
+| The nodes' CPU | 1.05, 1.04, 1.09 | 0.95, 0.94, 0.99 | 1.01 (0.99 to 1.02) |
+| The client's CPU | 1.06, 1.07, 1.07 | 1.00, 1.05, 1.04 | 1.06 (1.04 to 1.07) |
+
+Cells are medians of rounds, and the intervals leave out what differs between clusters. In all 12 passes the build that was given first was the slower, by 1 to 9%, whichever it was. The cause was not traced. So give the rig its builds in both orders.
+
+| `autosave` on reference disks | 0.7.0 | New |
+|---|---|---|
+| MB/s | 628, 631, 655 | 668, **608**, 564 |
+| Put p99, ms | 16, 16, 16 | 15, **17**, 18 |
+| The nodes' CPU, s/GB | 3.87, 3.92, 3.71 | 3.62, 3.91, 4.17 |
+| Bytes on disk for a put | 2,403; 2,448; 2,402 | 2,400; 2,402; 2,357 |
+
+The new build had both the fastest run and the slowest. The VM's cores waited for the host for 1.1 s a turn at most. Where the client's added CPU goes is not known: our limit of 40 s cut off `bench/counts.py` as it read its counts.
